@@ -13,6 +13,7 @@
 #include "study/config/expression.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
+#include "study/mesh/globe.h"
 #include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
 
@@ -111,10 +112,16 @@ nlohmann::json describe_formula(const std::string& source) try {
 }
 
 // A descriptor for Python to inherit, with the x, y and z of each id of a mesh that is in a file.
+// After those come its x and its width as they are on the globe, if the mesh is in degrees.
 int positions_in(const study::MeshSpec& spec, uint64_t cells) {
   const study::Mesh mesh = study::read_checked_mesh(spec, cells);
-  std::vector<std::array<double, 3>> positions(cells);
-  for (size_t id = 0; id < cells; ++id) positions[id] = mesh.position(id, spec.at_nodes);
+  std::vector<std::array<double, 5>> positions(cells);
+  for (size_t id = 0; id < cells; ++id) {
+    const auto [x, y, z] = mesh.position(id, spec.at_nodes);
+    const bool has_width = spec.in_degrees() && !spec.at_nodes;
+    positions[id] = {x, y, z, study::position_in(mesh, id, spec)[0],
+                     has_width ? study::degrees_across(mesh, id) : 0};
+  }
   const int file = ::memfd_create("positions", 0);
   for (auto left = std::as_bytes(std::span(positions)); !left.empty();) {
     const ssize_t written = ::write(file, left.data(), left.size());
@@ -202,9 +209,10 @@ int feed(const std::string& path, const FeedOptions& options) {
       job["fields"][study.sources[index].name] = describe_source(index, study, options);
   }
   // A raster of another size still follows the mesh's order, which no fingerprint can then tell.
-  for (size_t place = 0; options.any_mesh && place < study.places.size(); ++place) {
+  // Nor can a fingerprint tell that two longitudes are a whole turn apart.
+  for (size_t place = 0; place < study.places.size(); ++place) {
     const auto& [name, cells, mesh] = study.places[place];
-    if (mesh && !mesh->is_grid())
+    if (mesh && !mesh->is_grid() && (options.any_mesh || mesh->in_degrees()))
       job["positions"][name] = positions_in(directory.recorded_mesh(*mesh, place), cells);
   }
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))

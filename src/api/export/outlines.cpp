@@ -159,6 +159,10 @@ Outliner::Outliner(PlanView view) : view_(std::move(view)) {
 std::vector<Polygon> Outliner::above(std::span<const double> values, const Blending& blending,
                                      double level) const {
   if (!view_.at_nodes) return Tracer(*this, values, blending, level).trace();
+  std::vector<double> at_points(view_.points.size());
+  for (uint32_t point = 0; point < at_points.size(); ++point)
+    at_points[point] = values[view_.node(point)];
+  values = at_points;
   Outliner welded = *this;
   if (welded.weld_points(values)) welded.pair_sides();
   return Tracer(welded, values, blending, level).trace();

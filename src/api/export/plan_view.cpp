@@ -1,9 +1,14 @@
 #include "api/export/plan_view.h"
 
+#include <map>
+
 #include "platform/base/errors.h"
+#include "study/mesh/globe.h"
 
 namespace quorra::api {
 namespace {
+
+constexpr double kRoundOff = 1e-9;  // degrees
 
 void add_face(PlanView& view, std::span<const uint32_t> corners, uint32_t cell) {
   view.corners.insert(view.corners.end(), corners.begin(), corners.end());
@@ -51,9 +56,41 @@ PlanView view_of_grid(const Raster& raster, bool at_nodes) {
   return view;
 }
 
+using Copies = std::map<std::pair<uint32_t, Point>, uint32_t>;  // by their nodes and places
+
+// The points of a cell in degrees. Where the mesh's own are elsewhere, they are added to the view.
+std::vector<uint32_t> ring_on_globe(const study::Mesh& mesh, uint32_t cell, PlanView& view,
+                                    Copies& copies) {
+  std::vector<uint32_t> ring;
+  const std::vector<study::Corner> outline = study::outline_on_globe(mesh, cell);
+  if (outline.empty()) return ring;
+  const auto [west, east] = std::ranges::minmax(outline, {}, &study::Corner::x);
+  const bool is_torn = study::is_torn(mesh, cell);
+  const double turns = is_torn ? std::floor(((west.x + east.x) / 2 - *view.west) / 360) : 0;
+  for (const auto& [x, y, node] : outline) {
+    const Point at = {x - 360 * turns, y};
+    const Point own = view.points[node];
+    if (std::abs(at[0] - own[0]) < kRoundOff && at[1] == own[1]) {
+      ring.push_back(node);
+      continue;
+    }
+    const auto [copy, is_new] = copies.try_emplace({node, at}, view.points.size());
+    if (is_new) view.points.push_back(at), view.copied.push_back(node);
+    ring.push_back(copy->second);
+  }
+  return ring;
+}
+
 // It has no faces if any cell is solid.
-PlanView view_of_mesh(const study::Mesh& mesh, bool at_nodes, double scale) {
+PlanView view_of_mesh(const study::Mesh& mesh, const study::MeshSpec& spec, double scale) {
+  const bool at_nodes = spec.at_nodes, on_globe = spec.in_degrees() && scale == 1;
   PlanView view{at_nodes};
+  for (size_t cell = 0; on_globe && !view.west && cell < mesh.types.size(); ++cell) {
+    if (!study::is_torn(mesh, cell)) continue;
+    const auto [low, high] = mesh.bounds();
+    view.west = low[0] + high[0] > 180 ? 0 : -180;
+  }
+  Copies copies;
   for (size_t i = 0; i < mesh.points.size(); i += 3)
     view.points.push_back({scale * mesh.points[i], scale * mesh.points[i + 1]});
   std::vector<uint32_t> ring;
@@ -62,6 +99,8 @@ PlanView view_of_mesh(const study::Mesh& mesh, bool at_nodes, double scale) {
     if (study::is_solid(mesh.types[cell])) return {};
     if (study::is_thin(mesh.types[cell])) continue;
     ring.assign(mesh.cell(cell).begin(), mesh.cell(cell).end());
+    if (on_globe) ring = ring_on_globe(mesh, cell, view, copies);
+    if (ring.empty()) continue;
     // Some files pad a triangle to four corners by naming one twice.
     ring.erase(std::ranges::unique(ring).begin(), ring.end());
     if (ring.front() == ring.back()) ring.pop_back();
@@ -90,7 +129,7 @@ PlanView PlanView::of(const Contents& contents) {
     view = view_of_grid(*raster, place.mesh->at_nodes);
   } else if (const auto& mesh = contents.meshes[contents.fields.front().place]) {
     const std::optional<study::ReferenceSystem> system = system_of(place);
-    view = view_of_mesh(*mesh, place.mesh->at_nodes, system ? system->scale : 1);
+    view = view_of_mesh(*mesh, *place.mesh, system ? system->scale : 1);
   }
   if (view.faces() == 0) refuse_mesh_for_gis(contents);
   return view;

@@ -27,11 +27,22 @@ struct PlanView {
   // The lowest corner, and the highest, of some of the points.
   std::array<Point, 2> bounds(std::span<const uint32_t> some) const;
 
+  // The node whose value a point has.
+  uint32_t node(uint32_t point) const {
+    const size_t own = points.size() - copied.size();
+    return point < own ? point : copied[point - own];
+  }
+
   bool at_nodes = false;
   std::vector<Point> points;
   std::vector<uint32_t> corners;
   std::vector<uint32_t> offsets = {0};  // into corners
   std::vector<uint32_t> cells;          // of each face
+  // The last points are copies of these nodes, a turn further round the world, or along a pole.
+  std::vector<uint32_t> copied;
+  // Set if the faces go all round the world. A face may then reach beyond `west` or a turn east of
+  // it, and that part belongs at the other end.
+  std::optional<double> west;
 };
 
 // For a mesh that has two cells in one place, such as a pipe's wall.

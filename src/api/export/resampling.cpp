@@ -41,17 +41,19 @@ double between_nodes(const PlanView& view, std::span<const uint32_t> nodes,
                      std::span<const double> values, const Blending& blending, const Point& at) {
   const Point &a = view.points[nodes[0]], &b = view.points[nodes[1]], &c = view.points[nodes[2]];
   const std::array weights = {turn(at, b, c), turn(at, c, a), turn(at, a, b)};
-  const double u = values[nodes[0]], v = values[nodes[1]], w = values[nodes[2]];
+  const auto value_at = [&](size_t corner) { return values[view.node(nodes[corner])]; };
+  const double u = value_at(0), v = value_at(1), w = value_at(2);
   const double value = u + (weights[1] * (v - u) + weights[2] * (w - u)) / turn(a, b, c);
   if (blending.allows(u, v) && blending.allows(u, w))
     return std::clamp(value, std::min({u, v, w}), std::max({u, v, w}));
-  return values[nodes[std::ranges::max_element(weights) - weights.begin()]];
+  return value_at(std::ranges::max_element(weights) - weights.begin());
 }
 
 }  // namespace
 
 Raster raster_over(const PlanView& view, std::optional<double> resolution) {
-  const auto [low, high] = view.bounds(view.corners);
+  auto [low, high] = view.bounds(view.corners);
+  if (view.west) low[0] = *view.west, high[0] = *view.west + 360;
   const double width = high[0] - low[0], height = high[1] - low[1];
   const std::string remedy = fmt::format(
       "\n  Nothing was exported. The mesh measures {:.6g} by {:.6g}, so try --resolution {:.1g}.",
@@ -81,7 +83,10 @@ Panel::Panel(const PlanView& view, const Raster& raster, size_t first_row, size_
       faces_(rows * raster.size[0], kNoFace) {
   size_t twice = 0;
   std::vector<double> crossings;
-  for (uint32_t face = 0; face < view.faces(); ++face) twice += paint(face, crossings);
+  for (uint32_t face = 0; face < view.faces(); ++face) twice += paint(face, 0, crossings);
+  for (uint32_t face = 0; view.west && face < view.faces(); ++face) {
+    for (const double turn : {-360, 360}) paint(face, turn, crossings);
+  }
   covered_ = faces_.size() - std::ranges::count(faces_, kNoFace);
   if (double(twice) > kMostOverlap * double(covered_)) refuse_overlap();
 }
@@ -91,17 +96,18 @@ double Panel::y_of(size_t row) const {
 }
 
 // Both faces of a side find the same crossing, to the bit, so no pixel falls between them.
-size_t Panel::paint(uint32_t face, std::vector<double>& crossings) {
+size_t Panel::paint(uint32_t face, double shift, std::vector<double>& crossings) {
   const std::span<const uint32_t> corners = view_.face(face);
   const auto row_at = [&](double y, double more) {
     const double row = double(raster_.size[1]) - (y - raster_.corner[1]) / raster_.spacing[1];
     return size_t(std::clamp(row + more, double(first_row_), double(end_row_)));
   };
   const auto column_from = [&](double x) {
-    const double column = std::ceil((x - raster_.corner[0]) / raster_.spacing[0] - 0.5);
+    const double column = std::ceil((x + shift - raster_.corner[0]) / raster_.spacing[0] - 0.5);
     return size_t(std::clamp(column, 0.0, double(raster_.size[0])));
   };
   const auto [low, high] = view_.bounds(corners);
+  if (column_from(low[0]) == column_from(high[0]) && shift != 0) return 0;
   size_t taken = 0;
   for (size_t row = row_at(high[1], 0), end = row_at(low[1], 1); row < end; ++row) {
     const double y = y_of(row);
@@ -130,7 +136,11 @@ void Panel::sample(std::span<const double> values, const Blending& blending, siz
   const double y = y_of(row);
   for (size_t column = 0; column < pixels.size(); ++column) {
     const uint32_t face = line[column];
-    const double x = raster_.corner[0] + (double(column) + 0.5) * raster_.spacing[0];
+    double x = raster_.corner[0] + (double(column) + 0.5) * raster_.spacing[0];
+    if (view_.west && view_.at_nodes && face != kNoFace) {
+      const auto [low, high] = view_.bounds(view_.face(face));
+      x -= 360 * std::round((x - (low[0] + high[0]) / 2) / 360);
+    }
     pixels[column] = face == kNoFace ? NAN
                      : view_.at_nodes
                          ? between_nodes(view_, view_.face(face), values, blending, {x, y})

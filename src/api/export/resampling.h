@@ -22,8 +22,8 @@ class Panel {
               std::span<double> pixels) const;
 
  private:
-  // Returns how many of its pixels were another face's.
-  size_t paint(uint32_t face, std::vector<double>& crossings);
+  // Paints it `shift` further along x. Returns how many of its pixels were another face's.
+  size_t paint(uint32_t face, double shift, std::vector<double>& crossings);
   double y_of(size_t row) const;
 
   const PlanView& view_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/base/errors.h"
+#include "study/mesh/globe.h"
 
 namespace quorra::study {
 namespace {
@@ -109,7 +110,7 @@ uint64_t locate_in_mesh(const Mesh& mesh, const MeshSpec& spec, std::span<const 
   const bool solid = std::ranges::any_of(mesh.types, is_solid);
   check_axes(point, solid ? 3 : 2);
   const auto offset = [&](size_t id, bool of_node) {
-    const Vector at = mesh.position(id, of_node);
+    const Vector at = of_node ? mesh.position(id, true) : position_in(mesh, id, spec);
     const double east = at[0] - point[0];
     return Vector{in_degrees ? std::remainder(east, 360) : east, at[1] - point[1],
                   solid ? at[2] - point[2] : 0};
@@ -123,6 +124,14 @@ uint64_t locate_in_mesh(const Mesh& mesh, const MeshSpec& spec, std::span<const 
     for (const uint32_t node : nodes) corners.push_back(offset(node, true));
     for (Vector& corner : corners) {  // a cell on the far side of the world must not reach round it
       if (in_degrees) corner[0] -= 360 * std::round((corner[0] - corners[0][0]) / 360);
+    }
+    if (in_degrees && !is_thin(mesh.types[cell]) && !solid) {
+      const std::vector<Corner> outline = outline_on_globe(mesh, cell);
+      if (outline.empty()) continue;
+      const auto [west, east] = std::ranges::minmax(outline, {}, &Corner::x);
+      const double x = point[0] + 360 * std::round(((west.x + east.x) / 2 - point[0]) / 360);
+      corners.clear();
+      for (const Corner& one : outline) corners.push_back({one.x - x, one.y - point[1], 0});
     }
     if (!box_holds(corners) || is_solid(mesh.types[cell]) != solid) continue;
     if (!cell_holds(mesh.types[cell], corners)) continue;

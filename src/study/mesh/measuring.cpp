@@ -4,6 +4,7 @@
 
 #include <numbers>
 
+#include "study/mesh/globe.h"
 #include "study/mesh/study_fingerprint.h"
 
 namespace quorra::study {
@@ -20,15 +21,18 @@ using Point = std::array<double, 2>;
 
 double area_of(const Mesh& mesh, size_t cell, const MeshSpec& spec) {
   if (is_thin(mesh.types[cell])) return 0;
-  const auto corner = [&](uint32_t point) {
-    const double* const at = &mesh.points[size_t{3} * point];
-    const double east = at[0] - mesh.points[size_t{3} * mesh.cell(cell)[0]];
-    return flattened(spec.in_degrees() ? std::remainder(east, 360) : east, at[1], spec);
-  };
-  const double south = corner(mesh.cell(cell)[0])[1];
+  std::vector<Corner> corners;
+  if (spec.in_degrees()) {
+    corners = outline_on_globe(mesh, cell);
+  } else {
+    for (const uint32_t point : mesh.cell(cell))
+      corners.push_back({mesh.points[size_t{3} * point], mesh.points[size_t{3} * point + 1], point});
+  }
+  if (corners.empty()) return 0;
+  const double south = flattened(0, corners[0].y, spec)[1];
   double twice = 0;
-  for (Point last{}; const uint32_t point : mesh.cell(cell).subspan(1)) {
-    Point next = corner(point);
+  for (Point last{}; const Corner& corner : corners) {
+    Point next = flattened(corner.x - corners[0].x, corner.y, spec);
     next[1] -= south;
     twice += last[0] * next[1] - last[1] * next[0];
     last = next;
@@ -36,33 +40,11 @@ double area_of(const Mesh& mesh, size_t cell, const MeshSpec& spec) {
   return std::abs(twice) / 2;
 }
 
-// For a cell whose points lie on both sides of the seam of the longitudes.
-double longitude_of_torn(const Mesh& mesh, size_t cell) {
-  std::vector<uint32_t> points;
-  mesh.list_points(cell, points);
-  const double first = mesh.position(points[0], true)[0];
-  double east = 0;
-  for (const uint32_t point : points)
-    east += std::remainder(mesh.position(point, true)[0] - first, 360);
-  const double centre = first + east / points.size();
-  // As the mesh's nearest point has it: -179.9, and not 180.1.
-  const auto offset = [&](uint32_t point) {
-    return std::remainder(centre - mesh.position(point, true)[0], 360);
-  };
-  const uint32_t nearest =
-      std::ranges::min(points, {}, [&](uint32_t point) { return std::abs(offset(point)); });
-  return mesh.position(nearest, true)[0] + offset(nearest);
-}
-
 CellMeasure measure_mesh(const PlaceSpec& place, const MeshSpec& spec, size_t axis) {
   const Mesh mesh = read_checked_mesh(spec, place.cells);
   std::vector<double> values(place.cells);
   if (axis < 3) {
-    for (size_t id = 0; id < place.cells; ++id) {
-      const bool is_torn =
-          axis == 0 && spec.in_degrees() && !spec.at_nodes && mesh.widths(id)[0] > 180;
-      values[id] = is_torn ? longitude_of_torn(mesh, id) : mesh.position(id, spec.at_nodes)[axis];
-    }
+    for (size_t id = 0; id < place.cells; ++id) values[id] = position_in(mesh, id, spec)[axis];
     if (axis == 2 && std::ranges::count(values, 0.0) == std::ssize(values))
       refuse(place, kCellMeasures[axis], "the points of its mesh have no z");
     return {std::move(values)};
@@ -122,13 +104,13 @@ Point flattened(double x, double y, const MeshSpec& spec) {
 }
 
 void unwrap_longitudes(Mesh& mesh) {
-  const auto is_torn = [&] {
+  const auto has_torn = [&] {
     for (size_t cell = 0; cell < mesh.types.size(); ++cell) {
-      if (mesh.widths(cell)[0] > 180) return true;
+      if (is_torn(mesh, cell)) return true;
     }
     return false;
   };
-  if (!is_torn()) return;
+  if (!has_torn()) return;
   const std::vector<double> given = mesh.points;
   double west = INFINITY, east = -INFINITY;
   for (size_t i = 0; i < given.size(); i += 3)
@@ -136,7 +118,7 @@ void unwrap_longitudes(Mesh& mesh) {
   const double seam = west + east > 180 ? 0 : 180;
   for (size_t i = 0; i < given.size(); i += 3)
     mesh.points[i] -= 360 * std::round((given[i] - seam) / 360);
-  if (is_torn()) mesh.points = given;
+  if (has_torn()) mesh.points = given;
 }
 
 CellMeasure measure_cells(const PlaceSpec& place, std::string_view name) {

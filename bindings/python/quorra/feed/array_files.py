@@ -166,7 +166,7 @@ class _ArrayFile(Output):
                 stated = not sought.at_nodes and array_meshes.by_edges(
                     around, places.found, shape, order
                 )
-                mesh = stated or mesh_of_grid(centres, sought.at_nodes)
+                mesh = stated or mesh_of_grid(centres, sought)
                 yield mesh._replace(name=name, units=units)
 
     def _grid(self, sizes: list[Dimension], places: Places, wanted: Wanted) -> Grid:

@@ -8,7 +8,7 @@ from typing import Any, Iterator
 
 import numpy as np
 
-from quorra.feed import names, solids
+from quorra.feed import globe, names, solids
 from quorra.feed.beside import Places, cells_before_ghosts, first_index
 from quorra.feed.decoding import Surroundings, Variable
 from quorra.feed.grid import Coordinate, is_monotonic
@@ -78,7 +78,7 @@ def by_table(around: Surroundings, topology: Variable | None, sought: Sought) ->
         name, units = name_beside(table, table.name), units_of(around, x.name, x.in_degrees)
         real = cells_before_ghosts(around, len(corners))
         for cells in sorted({real, real if sought.at_nodes else len(corners)}):
-            points, block = solids.cells_of(table, corners[:cells] - first, every, is_solid)
+            points, block = solids.cells_of(table, corners[:cells] - first, every, units, is_solid)
             yield mesh_of(points, block)._replace(name=name, units=units)
         return
 
@@ -102,7 +102,7 @@ def by_bounds(around: Surroundings) -> Iterator[Mesh]:
         units = units_of(around, x.name, "lon" in x.name or "degree" in x.units())
         heights = _heights(x.name, [x, *around.near], x.size, False)
         every = np.column_stack([points.reshape(-1, 2), *heights])[is_given.ravel()]
-        mesh = mesh_of(*solids.cells_of(x, corners, every))
+        mesh = mesh_of(*solids.cells_of(x, corners, every, units))
         yield mesh._replace(name=name_beside(x, x.name), units=units)
 
 
@@ -127,6 +127,10 @@ def _as_nodes(edges: Any, centres: Coordinate, shape: tuple[int, ...]) -> Iterat
                 yield nodes
 
 
+def _surround(offsets: Any) -> Any:
+    return (offsets.min(0) < 0) & (offsets.max(0) > 0)
+
+
 def _stated_nodes(
     around: Surroundings, role: str, centres: Coordinate, shape: tuple[int, ...]
 ) -> Any:
@@ -138,7 +142,11 @@ def _stated_nodes(
     for one in (it for it in (bounds, *others) if it and it.is_numeric):
         for nodes in _as_nodes(one.numbers(), centres, shape):
             corners = nodes[:-1, :-1], nodes[:-1, 1:], nodes[1:, 1:], nodes[1:, :-1]
-            if ((np.min(corners, 0) < middles) & (middles < np.max(corners, 0))).all():
+            offsets = np.array(corners) - middles
+            is_within = _surround(offsets)
+            if role == "x" and centres.in_degrees:
+                is_within |= _surround(globe.shorter_way(offsets))
+            if is_within.all():
                 return nodes
     return None
 

@@ -292,7 +292,9 @@ class Places:
                     if len(one.values) == sizes[axis] + edges:
                         if self._places[axis].role in (None, role):
                             is_sure = is_free or (edges and _EDGES.search(one.axes[0]))
-                            mean = np.convolve(one.values, [0.5, 0.5] if edges else 1, "valid")
+                            wraps = edges and role == "x" and one.in_degrees
+                            line = np.unwrap(one.values, period=360) if wraps else one.values
+                            mean = np.convolve(line, [0.5, 0.5] if edges else 1, "valid")
                             is_guessed = not is_sure or (may_be_edges and not edges)
                             found[role] = self._coordinate(
                                 one._replace(values=mean), [axis], is_guessed

@@ -42,9 +42,10 @@ def _read_sources(job: dict[str, Any]) -> list[Source]:
     misfit, any_mesh = functools.partial(misfit_of, job["dir"]), not job["check_mesh"]
     for place, file in job.get("positions", {}).items():
         with open(file, "rb") as stream:
-            positions = np.frombuffer(stream.read()).reshape(-1, 3)
+            positions = np.frombuffer(stream.read()).reshape(-1, 5)
         for field in (one for one in job["fields"].values() if one["place"] == place):
-            field["positions"] = positions
+            field["positions"] = positions[:, :3]
+            field["longitudes"] = positions if field["in_degrees"] else None
     sources = [
         Source(text, job["fields"], any_mesh, misfit, formula)
         for text, formula in zip(job["sources"], job["formulas"])

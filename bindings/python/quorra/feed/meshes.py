@@ -7,6 +7,7 @@ from typing import Any, Callable, NamedTuple
 import numpy as np
 
 from quorra.errors import BadInput
+from quorra.feed import globe
 
 _POLYGON = 7  # this and the rest are VTK's numbers, by the number of corners
 _FLAT = {1: 1, 2: 3, 3: 5, 4: 9}
@@ -76,16 +77,24 @@ def evened(places: Any) -> Any:
     return places
 
 
-def mesh_of_grid(places: Any, at_nodes: bool) -> Mesh:
+def _corners_around(centres: Any) -> Any:
+    return edges_around(edges_around(centres).swapaxes(0, 1)).swapaxes(0, 1)
+
+
+def mesh_of_grid(places: Any, sought: Sought) -> Mesh:
     """`places` are [row, column, x or y], of its nodes or else of its cells' centres."""
+    at_nodes = sought.at_nodes
     if any((np.diff(places, axis=axis) == 0).all(-1).any() for axis in (0, 1)) and not at_nodes:
         raise BadInput(
             "some of its cells have the same centre, as dummy cells do, so their neighbours' "
             "corners cannot be told. Give mesh.file a file that has the corners"
         )
-    places = evened(places)
-    if not at_nodes:
-        places = edges_around(edges_around(places).swapaxes(0, 1)).swapaxes(0, 1)
+    if at_nodes:
+        places = evened(places)
+    elif sought.in_degrees and globe.has_pole(places):
+        places = globe.on_sphere(_corners_around, places)
+    else:
+        places = _corners_around(evened(globe.joined(places) if sought.in_degrees else places))
     return mesh_of(places.reshape(-1, places.shape[2]), Block(quads_of(*places.shape[:2])))
 
 

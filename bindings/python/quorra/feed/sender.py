@@ -113,21 +113,21 @@ class Sender:
         is_own = self.is_on_own_place(source)
         if not self.run:
             ids = np.arange(self._job["own_place"]["cells"])
-            centres = source.centres if is_own else None
+            centres = source.centres_to_attach() if is_own else None
             self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres)
         if not is_own:
-            self.run.attach_place(source.place, np.arange(source.cells), source.centres)
+            self.run.attach_place(source.place, np.arange(source.cells), source.centres_to_attach())
         self._places.add(source.place)
 
     def _check_mesh(self, source: Source) -> None:
         """Attaching checks only the centres of the first field on each place, if that has any."""
-        if misfit := misfit_of(self._job["dir"], source.place, source.centres):
+        if misfit := source.misfit(source.centres):
             raise BadInput(
                 f"the run was refused: in {source.files}, {misfit}.\n  If its cells are in the "
                 "study's order all the same, add --any-mesh."
             )
         first = self._placed.setdefault(source.place, source)
-        if are_ordered_unlike(first.centres, source.centres):
+        if are_ordered_unlike(first.centres_to_attach(), source.centres_to_attach()):
             raise BadInput(
                 f"{first.files} and {source.files} have the cells of one mesh in different orders."
                 "\n  Name an array of their ids with --ids."

@@ -11,7 +11,7 @@ import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
-from quorra.feed import continued, formula, meaning, patterns, quantities
+from quorra.feed import continued, formula, globe, meaning, patterns, quantities
 from quorra.feed.agreement import Times, are_apart, are_ordered_unlike, distance_moved, is_renumbered
 from quorra.feed.names import is_time
 from quorra.feed.order import check_none_is_missing
@@ -32,6 +32,7 @@ class Source:
 
     Attributes:
         centres: those of the first step that it has given, if its files say and they matter.
+        misfit: says why some centres are not those of the study's mesh, if they are not.
         directions: those of the last, if it is a raster.
         time: that of the last, in the study's units, if it is sent by time.
         taken: the files from which it has given a step, in order.
@@ -76,7 +77,12 @@ class Source:
         self._formula = arithmetic
         vector = len(names) == 1 and (self._norm or self.component is not None)
         facts = field.get("fill_value"), tuple(field.get("grid", ())), field.get("in_degrees")
-        checks = any_mesh, functools.partial(misfit, self.place), field.get("positions")
+        self.misfit: Callable[[Any], str] = functools.partial(misfit, self.place)
+        self._as_studys = lambda centres: centres
+        if (table := field.get("longitudes")) is not None:
+            longitudes = globe.Longitudes(table, self.misfit)
+            self.misfit, self._as_studys = longitudes.misfit, longitudes.as_studys
+        checks = any_mesh, self.misfit, field.get("positions")
         self._wanted = [Wanted(name, self.cells, vector, *facts, *checks) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
@@ -123,6 +129,10 @@ class Source:
 
     def steps_at_end(self) -> list[Any]:
         return self._newest
+
+    def centres_to_attach(self) -> Any:
+        """With their longitudes as the study's mesh has them."""
+        return None if self.centres is None else self._as_studys(self.centres)
 
     def check_times(self) -> None:
         """Call once all its steps have been given."""
