@@ -145,18 +145,18 @@ class _ArrayFile(Output):
         return iter(found) if found else self._rasters(every, sought)
 
     def _rasters(self, arrays: list[Variable], sought: Sought) -> Iterator[Mesh]:
-        """Of each pair of axes that has an x and a y, and the study's size."""
+        """Of each pair of axes that has an x and a y, and the study's size, at the first step."""
         seen = set()
         for array in (one for one in arrays if one.is_numeric):
-            sizes = [one for one in self._dimensions(array) if one.size > 1 and one.role != "time"][
-                -2:
-            ]
+            dimensions = self._dimensions(array)
+            time = next((one for one in dimensions if one.role == "time" and one.size), None)
+            sizes = [one for one in dimensions if one.size > 1 and one.role != "time"][-2:]
             axes = " by ".join(one.name or str(one.size) for one in sizes)
             name = array_meshes.name_beside(array, array.text("coordinates") or axes)
             if len(sizes) < 2 or sizes[0].size * sizes[1].size != sought.size or name in seen:
                 continue
             around, wanted = self._surroundings(array), Wanted(array.name, sought.size)
-            places = Places(around, sizes, None, 0, wanted)
+            places = Places(around, sizes, time, 0, wanted)
             grid = Grid(sizes, places.found, wanted)
             if {"x", "y"} <= places.found.keys() and not grid.doubt:
                 seen.add(name)
