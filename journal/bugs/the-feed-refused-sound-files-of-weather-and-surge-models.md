@@ -5,3 +5,4 @@ Each test is in `tests/system/test_feed_sound_files.py`.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A WRF file of several steps had "no grid" to be `mesh.file`. | Its coordinates have a time axis, which was not taken off. | The first step's are the mesh. | `test_a_wrf_file_of_several_steps_is_a_mesh` |
+| `wrfout_d01_2020-01-01_00:00:00:T2` "held no steps". | The name ended at its first colon. | The colons of a time of day belong to the name. | `test_a_files_name_may_have_a_time_of_day` |

@@ -7,8 +7,10 @@ import pytest
 
 from quorra.feed.mesh_file import _chosen
 from quorra.feed.meshes import Sought
+from quorra.feed.source import Source
 from system.test_feed_formats import (  # noqa: F401
     BOTH,
+    FIELD,
     GRIDS,
     HOURLY,
     TRUE,
@@ -30,3 +32,25 @@ def test_a_wrf_file_of_several_steps_is_a_mesh(file: str, skew: float) -> None:
     write_netcdf(axes, GRIDS, XLONG=(axes, [x] * 3, east), XLAT=(axes, [YY] * 3, north))
     cells = corners_of(_chosen(Path(file), Sought(20, False, "degrees")), Path())
     np.testing.assert_allclose(np.mean(cells, 1), np.c_[x.ravel(), YY.ravel()])
+
+
+@pytest.mark.parametrize(
+    "text, files, array",
+    [
+        ("out_2020-01-01_00:00:00:T2", "out_2020-01-01_00:00:00", "T2"),
+        ("out_2020-01-01_00:00:00", "out_2020-01-01_00:00:00", "depth"),
+        ("out_*:00:00:T2@0:10:2", "out_*:00:00", "T2"),
+        ("out_??:??:??@1:", "out_??:??:??", "depth"),
+        ("out_06:30:00.nc:10u", "out_06:30:00.nc", "10u"),
+        ("out_06:30.nc:T2", "out_06:30.nc", "T2"),
+        ("out_06:30:10u", "out_06:30", "10u"),
+        ("fort.63:10u@1:", "fort.63", "10u"),
+        ("out*:2t", "out*", "2t"),
+        ("out*@0:10:2", "out*", "depth"),
+        ("out.h5:12@0:10:2", "out.h5", "12"),
+        ("out.h5:a/00:10:00/h", "out.h5", "a/00:10:00/h"),
+    ],
+)
+def test_a_files_name_may_have_a_time_of_day(text: str, files: str, array: str) -> None:
+    source = Source(f"depth={text}", {"depth": FIELD})
+    assert (source.files, source.arrays) == (files, [array])

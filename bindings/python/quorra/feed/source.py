@@ -17,8 +17,11 @@ from quorra.feed.names import is_time
 from quorra.feed.order import check_none_is_missing
 from quorra.feed.output import Output, Step, Wanted, When
 
+# The colons in a name such as wrfout_d01_2020-01-01_00:00:00, which may have wildcards.
+_TIME_OF_DAY = r"""(?<=[\d?*\]]) : [\d?*]{1,2}
+    (?: : [\d?*]{1,2} (?![\dA-Ya-z]) | (?= (?:[._Z][^:@]*)? : ) )"""
 _SYNTAX = re.compile(
-    r"""(?P<field>[\w.]+) = (?P<files>[^:]+?)
+    rf"""(?P<field>[\w.]+) = (?P<files> (?: {_TIME_OF_DAY} | [^:] )+? ) (?! {_TIME_OF_DAY} )
         (?: : (?: = .+? | \| (?P<norm>.+) \| | (?P<array>.+?) (?: \[ (?P<component>\d+) \] )? ) )?
         (?: @ (?: (?P<last>last) | (?P<times>times)
                 | (?P<first>\d*) : (?P<stop>\d*) (?: : (?P<stride>[1-9]\d*) )? ) )?
