@@ -7,6 +7,7 @@ import pytest
 
 from quorra.feed.mesh_file import _chosen
 from quorra.feed.meshes import Sought
+from quorra.feed.series import open_output
 from quorra.feed.source import Source
 from system.test_feed_formats import (  # noqa: F401
     BOTH,
@@ -16,9 +17,7 @@ from system.test_feed_formats import (  # noqa: F401
     TRUE,
     XX,
     YY,
-    assert_reads,
     in_empty_folder,
-    read,
     write_netcdf,
 )
 from system.test_solvers_meshes import corners_of
@@ -54,3 +53,12 @@ def test_a_wrf_file_of_several_steps_is_a_mesh(file: str, skew: float) -> None:
 def test_a_files_name_may_have_a_time_of_day(text: str, files: str, array: str) -> None:
     source = Source(f"depth={text}", {"depth": FIELD})
     assert (source.files, source.arrays) == (files, [array])
+
+
+@pytest.mark.parametrize("remark", ["        ! base date", "!NCDATE - since cold start"])
+def test_adcircs_remark_after_the_date_of_its_times_is_passed_over(remark: str) -> None:
+    units = {"units": f"seconds since 2023-07-17 12:00:00{remark}"}
+    write_netcdf("time n", TRUE, time=("time", [3600.0, 7200, 10800], units))
+    time = HOURLY | {"start": 2, "units": "hours since 2023-07-17 11:00"}
+    source = Source("depth=out.nc@times", {"depth": FIELD | {"time": time}})
+    assert [source.time for _ in source.steps_in(open_output(Path("out.nc")))] == [2, 3, 4]

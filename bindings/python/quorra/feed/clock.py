@@ -31,7 +31,8 @@ _NAMED_MONTH = re.compile(rf"^(\d\d?)[- ]?({'|'.join(_MONTHS)})[- ]?(\d{{4}})") 
 
 
 def split_units(units: str) -> tuple[str, str]:
-    """The unit, and the moment from which it counts, if any."""
+    """The unit, and the moment from which it counts, if any. ADCIRC adds a remark after "!"."""
+    units = units.partition("!")[0]
     word, moment, *_ = *re.split(" since | after ", units.lower(), maxsplit=1), ""
     return word.strip(" []()"), moment.strip()
 
