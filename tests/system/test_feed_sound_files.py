@@ -1,5 +1,7 @@
 """Files as common solvers write them, which the feed once refused."""
 
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +11,7 @@ from quorra.feed.mesh_file import _chosen
 from quorra.feed.meshes import Sought
 from quorra.feed.series import open_output
 from quorra.feed.source import Source
+from support.cluster import QUORRA
 from system.test_feed_formats import (  # noqa: F401
     BOTH,
     FIELD,
@@ -20,6 +23,7 @@ from system.test_feed_formats import (  # noqa: F401
     in_empty_folder,
     write_netcdf,
 )
+from system.test_feed_preview import preview
 from system.test_solvers_meshes import corners_of
 
 
@@ -62,3 +66,19 @@ def test_adcircs_remark_after_the_date_of_its_times_is_passed_over(remark: str) 
     time = HOURLY | {"start": 2, "units": "hours since 2023-07-17 11:00"}
     source = Source("depth=out.nc@times", {"depth": FIELD | {"time": time}})
     assert [source.time for _ in source.steps_in(open_output(Path("out.nc")))] == [2, 3, 4]
+
+
+def test_a_python_that_is_too_old_is_passed_over_or_named(tmp_path: Path) -> None:
+    write_netcdf("time y x", GRIDS)
+    (old := tmp_path / "old").mkdir()
+    (old / "sitecustomize.py").write_text(
+        "import itertools, sys\nsys.version_info = 3, 9, 18\ndel itertools.pairwise\n"
+    )
+    (old / "python3").write_text(f'#!/bin/sh\nPYTHONPATH={old} exec {sys.executable} "$@"\n')
+    (old / "python3").chmod(0o755)
+    done = preview(tmp_path, "--field=depth=out.nc", QUORRA_PYTHON=str(old / "python3"))
+    assert "needs Python 3.10" in done.stderr and "Traceback" not in done.stderr
+
+    write_netcdf("time y x", GRIDS, time=("time", [0, 60, 120], {"units": "s"}))
+    command = [str(QUORRA), "feed", "--preview", "--study=study.toml", "--field=depth=out.nc"]
+    subprocess.run(command, env={"PATH": str(old), "TMPDIR": str(tmp_path)}, check=True)

@@ -17,6 +17,9 @@ namespace {
 // The package is that of a build, or of an installation, or else the Python's own. A solver
 // inherits the environment, so PYTHONPATH is left alone. The work directory is not searched.
 constexpr char kProgram[] = R"(import sys
+if sys.version_info < (3, 10):
+    sys.exit("error: " + sys.executable + " is too old for Quorra, which needs Python 3.10.\n"
+             "  Set QUORRA_PYTHON to a newer one that has NumPy.")
 sys.path[:] = filter(None, sys.argv[1:3] + sys.path)
 from quorra.feed.{} import main
 sys.exit(main(*sys.argv[3:])))";
@@ -24,7 +27,7 @@ sys.exit(main(*sys.argv[3:])))";
 constexpr char kProbe[] = R"(import sys
 sys.path[:] = filter(None, sys.path)
 import importlib.util
-assert importlib.util.find_spec("numpy"))";
+sys.exit(sys.version_info < (3, 10) or not importlib.util.find_spec("numpy")))";
 
 constexpr size_t kHeadBytes = 1 << 16;
 
@@ -36,8 +39,8 @@ std::string choose_python() {
     }
   }
   throw UserError(
-      "reading a solver's files needs a Python with NumPy, and python3 is not one.\n  Set "
-      "QUORRA_PYTHON to one that is.");
+      "reading a solver's files needs a Python with NumPy, of version 3.10 or later, and python3 is "
+      "not one.\n  Set QUORRA_PYTHON to one that is.");
 }
 
 bool may_need_no_python(std::string_view head) {
