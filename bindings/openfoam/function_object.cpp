@@ -250,6 +250,17 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
  private:
+  // A mesh with a dynamicMeshDict may well stand still, so its centres decide.
+  void check_mesh_is_still() const {
+    if (!mesh_.moving() || settings_.lookupOrDefault("movingMesh", false)) return;
+    const scalar widths = gMax(mag(mesh_.cellCentres() - first_cell_centres_) /
+                               cbrt(mesh_.cellVolumes()));
+    if (widths <= 0.01) return;
+    throw Mistake(
+        "the mesh moves, and the maps would show each value where its cell began. If they are "
+        "meant to follow each cell wherever it goes, add the entry: movingMesh yes;");
+  }
+
   bool is_solving() const { return !postProcess && time_.timeIndex() != time_.startTimeIndex(); }
 
   void note_turn() {
@@ -467,6 +478,7 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   void send(Source& source) {
+    check_mesh_is_still();
     const tmp<scalarField> values = values_of(source);
     run_->send(source.study_field, source.sent++, values().cdata(), values().size());
   }

@@ -193,3 +193,25 @@ def test_an_openfoam_run_may_be_short_but_not_stopped(tmp_path: Path) -> None:
         cluster.run(check=False)
         assert counted_runs(cluster.up()) == [0]
         assert "before its endTime" in attempts_at(cluster, 1)[0]["reason"]
+
+
+@pytest.mark.timeout(900)
+def test_a_moving_openfoam_mesh_counts_only_if_that_is_meant(tmp_path: Path) -> None:
+    def sliding(speed: float) -> str:
+        motion = (
+            "FoamFile { version 2.0; format ascii; class dictionary; object dynamicMeshDict; } "
+            "dynamicFvMesh dynamicMotionSolverFvMesh; motionSolver solidBody; "
+            f"solidBodyMotionFunction linearMotion; velocity ({speed} 0 0);"
+        )
+        return f"echo '{motion}' >constant/dynamicMeshDict && interFoam"
+
+    meant = "sed -i '/type  *quorra;/a movingMesh yes;' system/controlDict"
+    runs = [sliding(0), sliding(0.1), f"{meant} && {sliding(0.1)}"]
+    script = 'cd case && blockMesh >log && setFields >>log && eval "${@:QUORRA_RUN+1:1}"'
+    limits: Any = {"count": len(runs), "max_attempts": 1, "stop_early": False, "concurrency": 2}
+    command = ["bash", "-c", script, "solve", *runs]
+    with dam_break(tmp_path, {"steps": 2, "runs": {"command": command, **limits}}) as cluster:
+        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.1;")
+        cluster.run(check=False)
+        assert sorted(counted_runs(cluster.up())) == [0, 2]
+        assert "the mesh moves" in next(cluster.dir.glob("runs/1/*/solver.log")).read_text()
