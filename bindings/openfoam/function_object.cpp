@@ -253,8 +253,8 @@ class QuorraStream : public fvMeshFunctionObject {
   // A mesh with a dynamicMeshDict may well stand still, so its centres decide.
   void check_mesh_is_still() const {
     if (!mesh_.moving() || settings_.lookupOrDefault("movingMesh", false)) return;
-    const scalar widths = gMax(mag(mesh_.cellCentres() - first_cell_centres_) /
-                               cbrt(mesh_.cellVolumes()));
+    const scalar widths =
+        gMax(mag(mesh_.cellCentres() - first_cell_centres_) / cbrt(mesh_.cellVolumes()));
     if (widths <= 0.01) return;
     throw Mistake(
         "the mesh moves, and the maps would show each value where its cell began. If they are "

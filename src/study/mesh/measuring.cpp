@@ -26,7 +26,8 @@ double area_of(const Mesh& mesh, size_t cell, const MeshSpec& spec) {
     corners = outline_on_globe(mesh, cell);
   } else {
     for (const uint32_t point : mesh.cell(cell))
-      corners.push_back({mesh.points[size_t{3} * point], mesh.points[size_t{3} * point + 1], point});
+      corners.push_back(
+          {mesh.points[size_t{3} * point], mesh.points[size_t{3} * point + 1], point});
   }
   if (corners.empty()) return 0;
   const double south = flattened(0, corners[0].y, spec)[1];

@@ -39,7 +39,8 @@ std::string choose_python() {
     }
   }
   throw UserError(
-      "reading a solver's files needs a Python with NumPy, of version 3.10 or later, and python3 is "
+      "reading a solver's files needs a Python with NumPy, of version 3.10 or later, and python3 "
+      "is "
       "not one.\n  Set QUORRA_PYTHON to one that is.");
 }
 

@@ -60,7 +60,9 @@ def by_table(around: Surroundings, topology: Variable | None, sought: Sought) ->
     is_solid = topology and topology.text("volume_node_connectivity") == table.name
     corners = np.nan_to_num(table.numbers(), nan=-1).astype(int)
     if topology:
-        is_turned = table.axes[1] == (topology.text(f"{'volume' if is_solid else 'face'}_dimension") or None)
+        is_turned = table.axes[1] == (
+            topology.text(f"{'volume' if is_solid else 'face'}_dimension") or None
+        )
         variables = [*filter(None, map(around.find, topology.text("node_coordinates").split()))]
     else:
         is_turned = 2 < len(corners) <= 4 < corners.shape[1] and not solids.states_kind(table)

@@ -20,7 +20,9 @@ def has_pole(places: Any) -> bool:
     x, y = places[..., 0], places[..., 1]
     if (x == x[:1]).all() or (x == x[:, :1]).all():
         return False
-    steps = (abs(shorter_way(np.diff(it))) * (abs(at[:, 1:]) > _POLAR) for it, at in ((x, y), (x.T, y.T)))
+    steps = (
+        abs(shorter_way(np.diff(it))) * (abs(at[:, 1:]) > _POLAR) for it, at in ((x, y), (x.T, y.T))
+    )
     return any((one > _LONG_STEP).any() for one in steps)
 
 

@@ -97,7 +97,9 @@ def is_start(name: str) -> bool:
 
 def is_reference_time(one: Variable) -> bool:
     """Whether it says when a forecast began, which is not when its values are for."""
-    starts = "(forecast)?(ref|reference|init|initial|initiali[sz]ation|analysis|base|run)(time|date)"
+    starts = (
+        "(forecast)?(ref|reference|init|initial|initiali[sz]ation|analysis|base|run)(time|date)"
+    )
     labels = one.name, *map(one.text, ("standard_name", "long_name", "_CoordinateAxisType"))
     return any(re.fullmatch(rf"{starts}(offorecast)?\d*", plain(label)) for label in labels)
 

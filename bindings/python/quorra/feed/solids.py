@@ -50,7 +50,7 @@ def _are_solid(name: str, corners: Any, points: Any) -> bool:
         return False
     shared = []
     for cell in sample:
-        others = sum(np.isin(corners, cell).T)
+        others = np.isin(corners, cell).sum(1)
         shared.append(others[others < count].max(initial=0))
     if max(shared) >= _SHARED_BY_SOLIDS[count]:
         return True

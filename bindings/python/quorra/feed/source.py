@@ -12,7 +12,13 @@ import numpy as np
 from quorra._arrays import holds
 from quorra.errors import BadInput
 from quorra.feed import continued, formula, globe, meaning, patterns, quantities
-from quorra.feed.agreement import Times, are_apart, are_ordered_unlike, distance_moved, is_renumbered
+from quorra.feed.agreement import (
+    Times,
+    are_apart,
+    are_ordered_unlike,
+    distance_moved,
+    is_renumbered,
+)
 from quorra.feed.names import is_time
 from quorra.feed.order import check_none_is_missing
 from quorra.feed.output import Output, Step, Wanted, When

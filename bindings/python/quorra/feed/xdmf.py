@@ -25,7 +25,14 @@ SUFFIXES = (".xmf", ".xdmf")
 _KINDS = {"Float": "f", "Int": "i", "UInt": "u", "Char": "i", "UChar": "u"}
 _BYTE_ORDERS = {"Native": "=", "Big": ">", "Little": "<"}
 _INCLUDED_MESH = re.compile(r"xpointer\(/(?:Xdmf)?(.*)/(?:\*|Geometry)[^/]*\)")
-_CORNERS = {"triangle": 3, "quadrilateral": 4, "tetrahedron": 4, "pyramid": 5, "wedge": 6, "hexahedron": 8}
+_CORNERS = {
+    "triangle": 3,
+    "quadrilateral": 4,
+    "tetrahedron": 4,
+    "pyramid": 5,
+    "wedge": 6,
+    "hexahedron": 8,
+}
 _SOLIDS = "tet", "pyramid", "wedge", "hex"
 _OPERATORS = {
     ast.Add: np.ma.add,
