@@ -23,7 +23,7 @@ from system.test_feed_formats import (  # noqa: F401
     in_empty_folder,
     write_netcdf,
 )
-from system.test_feed_preview import preview
+from system.test_feed_preview import STUDY
 from system.test_solvers_meshes import corners_of
 
 
@@ -76,9 +76,10 @@ def test_a_python_that_is_too_old_is_passed_over_or_named(tmp_path: Path) -> Non
     )
     (old / "python3").write_text(f'#!/bin/sh\nPYTHONPATH={old} exec {sys.executable} "$@"\n')
     (old / "python3").chmod(0o755)
-    done = preview(tmp_path, "--field=depth=out.nc", QUORRA_PYTHON=str(old / "python3"))
-    assert "needs Python 3.10" in done.stderr and "Traceback" not in done.stderr
-
-    write_netcdf("time y x", GRIDS, time=("time", [0, 60, 120], {"units": "s"}))
+    (tmp_path / "study.toml").write_text(STUDY)
     command = [str(QUORRA), "feed", "--preview", "--study=study.toml", "--field=depth=out.nc"]
-    subprocess.run(command, env={"PATH": str(old), "TMPDIR": str(tmp_path)}, check=True)
+    variables = {"PATH": str(old), "TMPDIR": str(tmp_path)}
+    chosen = variables | {"QUORRA_PYTHON": str(old / "python3")}
+    said = subprocess.run(command, env=chosen, capture_output=True, text=True).stderr
+    assert "needs Python 3.10" in said and "Traceback" not in said
+    subprocess.run(command, env=variables, check=True)

@@ -5,9 +5,9 @@ from typing import Any
 
 import numpy as np
 import pytest
+import xarray
 from osgeo import gdal, ogr
 
-import quorra
 from support.cluster import QUORRA, Cluster, MakeCluster
 from support.exports import export
 from system.test_feed_preview import preview
@@ -87,7 +87,7 @@ def test_a_grid_round_a_pole_has_each_cell_in_its_place(
     found, raster = pixels_at(cluster, 0.25, wrapped(x + 0.1), y - pole * 0.01)
     assert found.ravel().tolist() == [*range(size**2)]
     assert np.isfinite(raster[::pole][:24]).all() and raster.shape[1] == 1440
-    maps = quorra.open(cluster.up().dir)
+    maps = xarray.load_dataset(cluster.dir / "maps.nc")
     assert maps.depth_values_at_gauges.item() == (27 if size == 8 else 24)
     assert (abs(wrapped(maps.cell_x.values - x.ravel()))[abs(y.ravel()) < 88] < 10).all()
 
