@@ -10,7 +10,7 @@
 
 **What is left.** A job that Quorra did not start, and a solver that a stop file, its own clock or a signal to it alone has stopped. Their files and exit code are those of a true short run.
 A solver that stops when its clock runs out, and one that stops when the flood has drained, differ only in their own memory. So no rule outside the solver can refuse just the first.
-See `test_a_run_that_a_stop_file_has_cut_is_refused`, which is expected to fail.
+The manual states this, and `test_a_cut_run_is_refused_only_by_a_text_that_its_stop_does_not_write` tests it.
 
 **Cost.** Two small processes for each such job. A true short run whose job was warned of its time limit is run again.
 

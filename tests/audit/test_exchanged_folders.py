@@ -302,11 +302,9 @@ def test_a_study_whose_data_is_behind_a_strangers_link_resumes_as_the_refusal_sa
     assert sorted(check_file(study)) == [0, 1, 2]
 
 
-NO_NOTE = pytest.mark.xfail(strict=True, reason="the owner's own `mv` then leaves just the same")
-
-
-@pytest.mark.parametrize("has_a_home", [True, pytest.param(False, marks=NO_NOTE)])
+@pytest.mark.parametrize("has_a_home", [True, False])
 def test_a_command_notices_that_a_stranger_has_exchanged_two_studies(make_cluster, has_a_home):
+    """But only by a note in the home, as docs/guide/security.md says."""
     ours, other = make_cluster(), make_cluster()
     if not has_a_home:
         ours.environment["XDG_STATE_HOME"] = str(ours.study_file / "no folder")
@@ -315,7 +313,7 @@ def test_a_command_notices_that_a_stranger_has_exchanged_two_studies(make_cluste
         study.up().down()
     swap = 'mv "$1" "$1.aside"; mv "$2" "$1"; mv "$1.aside" "$2"'
     stranger_runs("sh", "-ec", swap, "-", ours.dir, other.dir)
-    assert ours.quorra("up", ours.study_file, check=False).returncode != 0
+    assert (ours.quorra("up", ours.study_file, check=False).returncode != 0) == has_a_home
 
 
 @pytest.mark.parametrize("plant", ["mv old mine", "ln -s old mine"])

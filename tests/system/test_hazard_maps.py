@@ -167,10 +167,9 @@ def test_no_solver_is_given_a_column_that_may_change(make_cluster: MakeCluster) 
     assert "a template uses {rate}" in cluster.run(check=False).stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing shows what such a solver read"
-)
-def test_a_column_that_a_solver_reads_for_itself_may_not_change(make_cluster: MakeCluster) -> None:
+def test_an_edit_of_a_column_that_a_solver_read_for_itself_only_reweights(
+    make_cluster: MakeCluster,
+) -> None:
     table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
     kept = {"fields": {"depth": {"keep_values": True}}, "runs": {"count": 2}, "steps": 1}
     cluster = make_cluster({**table, **kept})
@@ -178,7 +177,9 @@ def test_a_column_that_a_solver_reads_for_itself_may_not_change(make_cluster: Ma
     with quorra.attach(np.arange(1000), dir=cluster.up().dir, run=0) as run:
         run.send("depth", 0, np.full(1000, np.loadtxt(events, delimiter=",", skiprows=1)[0, 1]))
     events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
-    assert cluster.quorra("reweight", cluster.study_file, check=False).returncode != 0
+    cluster.quorra("reweight", cluster.study_file)
+    with quorra.open(cluster.dir) as maps:
+        assert (maps.depth_max == 0.5).all() and maps.run_weight.values.tolist() == [0.7]
 
 
 SENDS_ITS_RATE = """
@@ -206,12 +207,26 @@ def test_a_launched_solver_that_opens_the_table_finds_its_rate(make_cluster: Mak
     assert saved(with_rates_revised_after(SENDS_ITS_RATE, make_cluster)).depth_max.item() == 0.5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing shows which columns a solver used"
-)
-def test_a_rate_that_a_launched_solver_has_used_may_not_change(make_cluster: MakeCluster) -> None:
+def test_an_edit_of_a_rate_that_a_launched_solver_used_only_reweights(
+    make_cluster: MakeCluster,
+) -> None:
     cluster = with_rates_revised_after(SENDS_ITS_RATE, make_cluster)
-    assert cluster.quorra("reweight", cluster.study_file, check=False).returncode != 0
+    cluster.quorra("reweight", cluster.study_file)
+    maps = saved(cluster)
+    assert maps.depth_max.item() == 0.5 and sorted(maps.run_weight.values) == [0.2, 0.7]
+
+
+def test_a_solvers_own_rate_may_not_change_if_the_weights_are_in_a_copy(
+    make_cluster: MakeCluster,
+) -> None:
+    weights = {"table": "rates.csv", "columns": ["rate"]}
+    kept = {"fields": {"depth": {"keep_values": True}}, "runs": {"count": 2}, "steps": 1}
+    cluster = make_cluster({"design": {"table": "events.csv"}, "weights": weights, **kept})
+    for name in "events.csv", "rates.csv":
+        (cluster.home / name).write_text(csv({"inflow": [1, 2], "rate": [0.5, 0.1]}))
+    send_runs(cluster.up(), np.ones((2, 1000)))
+    (cluster.home / "events.csv").write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
+    assert cluster.quorra("reweight", cluster.study_file, check=False).returncode == 2
 
 
 def test_a_rate_that_a_launched_solver_passes_over_may_change(make_cluster: MakeCluster) -> None:

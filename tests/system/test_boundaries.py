@@ -1,0 +1,300 @@
+"""What Quorra cannot know, it handles as the manual says. Each test names its page."""
+
+import contextlib
+import shutil
+import socketserver
+import subprocess
+import threading
+from pathlib import Path
+from typing import Any, Iterator
+from urllib.parse import urlsplit
+
+import h5py
+import numpy as np
+import pytest
+import xarray
+
+import quorra
+from support.browser import Browser
+from support.cluster import Cluster, MakeCluster, private_network, wait_until
+from support.given_values import ONE_RANK, csv, saved, send_runs
+from support.studies import check_live, play, synthetic_study
+from support.viewer import page_link
+from system.test_feed_every_way import SECONDS, STUDY
+from system.test_feed_mistakes import GRID, feed, folder_of
+from system.test_feed_preview import preview
+from system.test_feed_units import takes
+from system.test_work_dirs import study_of
+
+
+@pytest.mark.parametrize("home", ["goes back too", "cannot be written"])
+def test_an_old_directory_serves_its_old_study_if_the_home_knows_no_better(
+    make_cluster: MakeCluster, tmp_path: Path, home: str
+) -> None:
+    """guarantees.md, "Lost disks"."""
+    study, notes = make_cluster(synthetic_study(20)), tmp_path / "notes"
+    notes.mkdir() if home == "goes back too" else notes.touch()
+    study.environment["XDG_STATE_HOME"] = str(notes)
+    play(study.up(), [0])
+    study.down()
+    folders = [one for one in (study.dir, notes) if one.is_dir()]
+    for folder in folders:
+        subprocess.run(["cp", "-a", folder, f"{folder}.old"], check=True)
+    play(study.up(), [1])
+    study.down()
+    wait_until(lambda: not study.processes(), "the servers to end")
+    for folder in folders:
+        shutil.rmtree(folder)
+        Path(f"{folder}.old").rename(folder)
+    study.environment["QUORRA_ORIGINAL"] = str(study.dir)  # as a snapshot keeps its inodes
+    assert check_live(study.up()) == [0]
+
+
+def test_up_begins_an_empty_study_where_a_stopped_one_was_lost(make_cluster: MakeCluster) -> None:
+    """servers.md, "After a reboot"."""
+    study = make_cluster(synthetic_study(20)).up()
+    play(study, [0])
+    study.down()
+    wait_until(lambda: not study.processes(), "the servers to end")
+    lost = study.dir.rename(study.home / "lost")
+    assert study.up().status()["committed"] == 0
+    assert (study.dir / "secret").read_bytes() != (lost / "secret").read_bytes()
+    study.down()
+    shutil.rmtree(study.dir)
+    lost.rename(study.dir)
+    assert check_live(study.up()) == [0]
+
+
+def test_a_host_that_is_off_keeps_its_old_maps_until_it_starts(make_cluster: MakeCluster) -> None:
+    """results.md, "After an edit"."""
+    network = private_network()
+    here, there = ("--host", network + "1"), ("--host", network + "2")
+    fields = {"depth": {"keep_values": True}}
+    keys = {"cells": 2, "steps": 1, "fields": fields, "runs": {"count": 2}}
+    first, second = make_cluster(keys).up(*here), make_cluster(keys)
+    send_runs(first, np.array([[1.0, 1.0], [9.0, 9.0]]))
+    first.quorra("invite", invitation := first.home / "invitation")
+    no_nodes = "--ranks", 0, "--coordinators", 0, "--etcd", 0
+    second.quorra("server", "--invitation", invitation, *there, *no_nodes)
+    second.quorra("export")
+    second.quorra("down", *there)
+    first.revise({"weights": {"withdrawn": [1]}})
+    first.up(*here)
+    assert saved(second).depth_max.max() == 9 and "withdrawn_run" not in saved(second)
+
+    def is_renewed() -> bool:
+        with contextlib.suppress(OSError):
+            return "withdrawn_run" in saved(second)
+        return False
+
+    second.quorra("server", *there, *no_nodes)
+    wait_until(is_renewed, "new maps")
+    assert saved(second).depth_max.max() == 1
+
+
+@pytest.mark.parametrize("keys, level", [({}, 4), ({"low_is_worse": True}, 1)])
+def test_a_field_of_an_unusual_name_has_its_highest_values_as_return_levels(
+    make_cluster: MakeCluster, keys: dict[str, bool], level: int
+) -> None:
+    """hazard-maps.md, "Variables"."""
+    study = {"cells": 1, "steps": 1, "return_periods": [100], "runs": {"count": 4}}
+    fields = {"clearance": {"keep_values": True, **keys}}
+    weights = {"table": "rates.csv", "columns": ["rate"]}
+    cluster = make_cluster(study | ONE_RANK | {"fields": fields, "weights": weights})
+    (cluster.home / "rates.csv").write_text(csv({"rate": [0.01] * 4}))
+    cluster.up()
+    for run in range(4):
+        with quorra.attach([0], dir=cluster.dir, run=run) as writer:
+            writer.send("clearance", 0, [run + 1.0])
+    with quorra.open(cluster.dir) as maps:
+        assert maps.clearance_level.values.item() == level
+
+
+# ---- solver-files.md ----
+
+
+def write(path: Path, times: Any) -> None:
+    with h5py.File(path, "w") as file:
+        file["depth"], file["time"] = np.ones((len(times), 6)), times
+
+
+@pytest.mark.parametrize("units", ["", "s"])
+def test_times_that_are_all_off_by_one_factor_are_refused_only_if_they_have_units(
+    tmp_path: Path, units: str
+) -> None:
+    write(tmp_path / "out.h5", 2 * SECONDS)
+    if units:
+        with h5py.File(tmp_path / "out.h5", "a") as file:
+            file["time"].attrs["units"] = units
+    done = preview(tmp_path, "--field=depth=out.h5", study=STUDY + "[fields.depth]")
+    assert done.returncode == (2 if units else 0), done.stderr
+
+
+def test_a_datum_and_a_zero_of_direction_are_not_checked() -> None:
+    assert takes("m NAP", "m TAW") and not takes("m NAP", "ft TAW")
+    assert takes("degrees from north", "degrees from east")
+
+
+def test_by_hand_delete_takes_an_input_that_looks_like_a_later_step(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(GRID | {"steps": 3, "fields": {"depth": {}}}).up()
+    folder = folder_of(cluster, 0)
+    for name in "out-0", "out-1", "out-2", "restart":  # nothing says that the first two are inputs
+        with h5py.File(folder / f"{name}.h5", "w") as file:
+            file["depth"] = np.ones(cluster.study["cells"])
+    subprocess.run(["touch", "-d", "2023-01-01", *folder.iterdir()], check=True)
+    done = feed(cluster, 0, "--field=depth=out-*.h5", "--delete")
+    assert done.returncode == 0, done.stderr
+    assert sorted(one.stem for one in folder.iterdir()) == ["out-0", "restart"]
+
+
+@pytest.mark.parametrize("text, status", [("END", 0), ("STORM OVER", 2)])
+def test_a_cut_run_is_refused_only_by_a_text_that_its_stop_does_not_write(
+    tmp_path: Path, text: str, status: int
+) -> None:
+    """limits.md, "What is not protected"."""
+    write(tmp_path / "cut.h5", SECONDS[:2])
+    solver = "cp cut.h5 out.h5; echo END >log"
+    options = "--field=depth=out.h5", f"--ended=log:{text}", "--", "sh", "-c", solver
+    done = preview(tmp_path, *options, study=STUDY + "fields.depth.after_end = 0")
+    assert done.returncode == status, done.stderr
+
+
+# ---- launcher.md ----
+
+
+@pytest.fixture
+def far_down(tmp_path: Path) -> Iterator[MakeCluster]:
+    """Makes a study whose project is three folders below `tmp_path`/top."""
+    with contextlib.ExitStack() as stack:
+        yield lambda *keys: stack.enter_context(Cluster(tmp_path / "top/a/b/project", *keys))
+
+
+def sent(cluster: Cluster) -> list[float]:
+    values: xarray.DataArray = saved(cluster).depth_values.sortby("run")
+    return [float(one.flat[0]) for one in values.values]
+
+
+FINDS_FAR_AWAY = """
+send(len(os.popen(f"/usr/bin/find {place} -name '*.dat'").readlines()))
+"""
+
+
+@pytest.mark.parametrize(
+    "place, found",
+    [('os.path.join(*[os.pardir] * 3, "RAIN".lower())', 0), ('"../../../rain"', 1)],
+    ids=["computed", "spelt"],
+)
+def test_a_place_that_is_examined_without_a_trace_must_be_spelt(
+    far_down: MakeCluster, tmp_path: Path, place: str, found: int
+) -> None:
+    cluster = study_of(far_down, f"place = {place}{FINDS_FAR_AWAY}", count=1)
+    (tmp_path / "top/rain").mkdir()
+    (tmp_path / "top/rain/1.dat").write_text("1")
+    cluster.run()
+    assert sent(cluster) == [found]
+
+
+WRITES_FAR_AWAY = """
+send(run)
+pathlib.Path(*[os.pardir] * 3, "GAUGES".lower(), "peak").write_text("1")
+"""
+
+
+@pytest.mark.parametrize("links", [[], ["../../../gauges"]])
+def test_a_far_folder_among_hundreds_takes_results_after_finish_only_if_it_is_listed(
+    far_down: MakeCluster, tmp_path: Path, links: list[str]
+) -> None:
+    cluster = study_of(far_down, WRITES_FAR_AWAY, count=1, links=links)
+    for name in ["gauges", *(f"other-{number}" for number in range(300))]:
+        (tmp_path / "top" / name).mkdir()
+    cluster.run(check=False)
+    assert sent(cluster) == [0]
+    assert (tmp_path / "top/gauges/peak").exists() == bool(links)
+
+
+RAISES_A_LEVEE_UNSEEN = """
+def until(name):
+    while not (home / name).exists():
+        time.sleep(0.05)
+if run == 0:
+    until("ready")
+    before, terrain = os.stat("terrain"), numpy.memmap("terrain", mode="r+")
+    terrain[0] = 9
+    (home / "raised").touch()
+    until("read")
+    terrain[0] = 5
+    os.utime("terrain", ns=(before.st_atime_ns, before.st_mtime_ns))
+    (home / "restored").touch()
+    send(9)
+else:
+    (home / "ready").touch()
+    until("raised")
+    levee = open("terrain", "rb").read(1)[0]
+    (home / "read").touch()
+    until("restored")
+    send(levee)
+"""
+
+
+def test_runs_share_one_copy_of_a_large_input(make_cluster: MakeCluster) -> None:
+    lines = "(home / f\"inode-{os.stat('terrain').st_ino}\").touch()\nmeet()\nsend(run)"
+    cluster = study_of(make_cluster, lines, links=["terrain"])
+    (cluster.home / "terrain").write_bytes(bytes(70 << 20))
+    cluster.run()
+    assert len(list(cluster.home.glob("inode-*"))) == 1
+
+
+def test_an_unseen_write_to_a_large_template_reaches_no_other_run(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = study_of(make_cluster, RAISES_A_LEVEE_UNSEEN, templates=["terrain"])
+    (cluster.home / "terrain").write_bytes(bytes([5]) + bytes(70 << 20))
+    cluster.run()
+    assert sent(cluster) == [9, 5]
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_an_edit_of_software_that_only_the_job_finds_is_refused_only_if_it_is_listed(
+    make_cluster: MakeCluster, tmp_path: Path, is_listed: bool
+) -> None:
+    (checkout := tmp_path / "checkout").mkdir()
+    lines = "send(os.popen('sh $FLOOD/friction.sh').read())"
+    cluster = study_of(make_cluster, lines, count=1, links=[str(checkout)] * is_listed)
+    cluster.environment["FLOOD"] = str(checkout)
+    (checkout / "friction.sh").write_text("echo 1\n")
+    cluster.run()
+    (checkout / "friction.sh").write_text("echo 22\n")
+    cluster.revise({"runs": {"count": 2}})
+    done = cluster.run(check=False)
+    assert ("friction.sh was changed" in done.stderr) == is_listed
+    assert sent(cluster) == ([1] if is_listed else [1, 22])
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_a_browser_sends_the_link_to_whoever_has_its_port_unless_there_is_tls(
+    make_cluster: MakeCluster, page: Browser, tls: bool
+) -> None:
+    """security.md, "The HTTP API"."""
+    host = private_network() + "1"
+    cluster = make_cluster({"server": {"ranks": 1, "coordinators": 1, "tls": tls}})
+    link = urlsplit(page_link(cluster.up("--host", host, "--base-port", 10500)))
+    cluster.down()
+    wait_until(lambda: not cluster.processes(), "the servers to end")
+    heard: list[bytes] = []
+
+    class Listener(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            heard.append(self.request.recv(65536))
+            self.request.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    with Server((host, link.port or 0), Listener) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        page.script("location = arguments[0]", link.geturl())
+        wait_until(lambda: any(heard), "a request")
+        server.shutdown()
+    assert (link.path.encode() in b"".join(heard)) == (not tls)
