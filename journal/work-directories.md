@@ -45,6 +45,8 @@ A further 520 projects gave no wrong map and harmed no file, but 21 were refused
 
 ## Large files
 
+This section tells of the stand-ins, which [true copies have since replaced](large-inputs.md).
+
 An attempt copies 64 MiB of what is named, and 8 MiB of neighbours, besides all files of up to 64 KiB. For the rest these were weighed, by argument unless there is a figure.
 
 | Option | Verdict |
@@ -191,7 +193,6 @@ These were weighed by argument. No mend of them was built.
 
 | Fault | Why it stays |
 |---|---|
-| One run's result is an input to another study | A spin-up's result looks the same, and must be given. |
 | `remove_work_dirs` deletes a large result beside a script | The script's folder is the work directory, so a result and a scratch file have the same path. To spare both undoes the setting. |
 | A solver uses a rate from `design.table` | Its reading of the file does not show which columns it used. |
 | `ls -l` repeats a run | Neither times of access nor inotify say who looked. |

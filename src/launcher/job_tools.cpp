@@ -4,12 +4,14 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <random>
 
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/process.h"
 
 namespace quorra::launcher {
 namespace {
@@ -22,18 +24,32 @@ constexpr char kTools[] = ".quorra-tools";
 constexpr char kMarks[] = ".running";
 // Debian's sh would drop the functions that a script exports for -exec. With -p, bash passes them
 // on, and reads no BASH_ENV.
-constexpr char kFind[] = R"sh(#!/bin/bash -p
+constexpr char kTool[] = R"sh(#!/bin/bash -p
 set +p
 for start do [ -e "$start" ] && : "$start"/.quorra-walked/*; done
-exec -a find "$(PATH=$PATH:/usr/bin:/bin; PATH=${PATH##*/.quorra-tools:}; command -v find)" "$@"
+exec -a "${0##*/}" "$(PATH=$PATH:/usr/bin:/bin; PATH=${PATH##*/.quorra-tools:}; command -v "${0##*/}")" "$@"
 )sh";
+// Like find, these pass over a link without following it.
+constexpr std::array kUnpackers = {"gzip", "gunzip", "pigz", "unpigz", "xz",    "unxz",
+                                   "lzma", "unlzma", "zstd", "unzstd", "bzip2", "bunzip2"};
+constexpr std::array kPacked = {".gz",   ".tgz", ".z",    ".Z",   ".xz",  ".txz",
+                                ".lzma", ".zst", ".tzst", ".bz2", ".tbz2"};
 
 }  // namespace
 
-void add_tools(const fs::path& top, JobSpec& spec, bool is_guarded) {
+bool may_be_unpacked(const study::UncopiedInputs& inputs) {
+  return std::ranges::any_of(inputs.dead_ends, [](const study::DeadEnd& dead_end) {
+    return std::ranges::count(kPacked, fs::path(dead_end.path).extension().native()) > 0;
+  });
+}
+
+void add_tools(const fs::path& top, JobSpec& spec, bool is_guarded, bool with_unpackers) {
   const fs::path full = top / kTools, tools = full.lexically_relative(spec.work_dir);
-  replace_hint(full / "find", kFind);
+  replace_hint(full / "find", kTool);
   fs::permissions(reach(full / "find"), fs::perms::owner_all);
+  for (const char* name : kUnpackers) {
+    if (with_unpackers && on_search_path(name)) fs::create_symlink("find", reach(full / name));
+  }
   spec.environment[kMarksVariable] = tools / kMarks;
   // Only a full path holds on other nodes, but in a guarded study a stranger might lead it
   // elsewhere.

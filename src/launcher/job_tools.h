@@ -3,11 +3,16 @@
 #pragma once
 
 #include "launcher/scheduler.h"
+#include "study/directory/shared_inputs.h"
 
 namespace quorra::launcher {
 
-// Gives the job a `find` that passes over no dead end unseen. Throws FileError or filesystem_error.
-void add_tools(const std::filesystem::path& top, JobSpec& spec, bool is_guarded);
+// Whether a dead end has the name of a compressed file.
+bool may_be_unpacked(const study::UncopiedInputs& inputs);
+// Gives the job a `find` that passes over no dead end unseen, and perhaps such a gzip, xz, bzip2
+// and zstd. Throws FileError or filesystem_error.
+void add_tools(const std::filesystem::path& top, JobSpec& spec, bool is_guarded,
+               bool with_unpackers);
 
 // For a watcher, before its command starts. Puts the tools on the PATH. Returns a mark, which is to
 // be removed only if the command ends by itself.

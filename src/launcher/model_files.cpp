@@ -128,7 +128,7 @@ ModelFiles::Inputs ModelFiles::look() {
     const bool is_cached =
         std::ranges::any_of(fs::path(name).parent_path(), study::is_never_data) &&
         !is_code(path, 0) && !api::has_part(recorded_, part_for(name));
-    if (!is_cached) packages_.push_back({path, "", *state});
+    if (!is_cached) packages_.push_back({path, *state});
     if (copied.contains(fs::canonical(reach(path)))) continue;
     uncopied_.modules.emplace(name, path);
     found.emplace(name, guard_.is_output(path) && !is_code(path, 0) ? Input() : read(path, *state));

@@ -128,7 +128,7 @@ void PackageGuard::check_module(const std::vector<study::ImportReport>& reports,
     record_.add({path, early.value_or(digest)});
   }
   if (record_.find(path)->digest != digest) object(path, "changed");
-  if (was_written) verdict_.watched.push_back({path, "", *state});
+  if (was_written) verdict_.watched.push_back({path, *state});
 }
 
 void PackageGuard::list_data(const fs::path& folder, bool is_whole, bool with_modules,
@@ -174,7 +174,7 @@ void PackageGuard::check_data(const fs::path& top, const Listing& data) {
     if (const study::CodeRecord::File* const recorded = record_.find(path)) {
       if (recorded->package.empty()) continue;
       if (recorded->digest != digest_(path, state)) object(path, "changed");
-      verdict_.watched.push_back({path, "", state});
+      verdict_.watched.push_back({path, state});
     } else if (!record_.is_output(path)) {
       // Every run does much the same, so the first ones show which kinds of file the runs make.
       const bool is_numbered = study::is_numbered(path), is_apart = !record_.has_data_like(path);

@@ -22,6 +22,8 @@ namespace fs = std::filesystem;
 constexpr char kCopied[] = "copied";
 constexpr size_t kMostEntries = 2000;
 constexpr std::array kMachines = {"/dev", "/etc", "/opt", "/proc", "/run", "/sys", "/usr"};
+// A user's files may lie below these, but the whole of one is no input.
+constexpr std::array kTops = {"/", "/boot", "/home", "/media", "/mnt", "/srv", "/var", "/var/log"};
 
 }  // namespace
 
@@ -38,7 +40,8 @@ std::string PastedPaths::examine(const fs::path& path) const {
   const fs::path study_dir = fs::weakly_canonical(reach(study_dir_));
   const bool is_inside = is_within(real, home);
   const auto holds_it = [&](const char* folder) { return is_within(real, folder); };
-  if ((status.st_mode & S_ISVTX) || (!is_inside && std::ranges::any_of(kMachines, holds_it)) ||
+  if ((status.st_mode & S_ISVTX) || (!is_inside && std::ranges::count(kTops, real.native()) > 0) ||
+      (!is_inside && std::ranges::any_of(kMachines, holds_it)) ||
       (is_within(real, study_dir) && !is_within(home, study_dir)))
     return "";
   std::string files;
@@ -87,7 +90,7 @@ std::vector<study::SharedInput> PastedPaths::to_watch(const fs::path& path) {
   std::vector<study::SharedInput> inputs;
   std::istringstream files(is_copied(path) ? "" : record_of(path));
   for (std::string file; std::getline(files, file, '\0');) {
-    if (const auto state = study::FileState::of(file)) inputs.push_back({file, "", *state});
+    if (const auto state = study::FileState::of(file)) inputs.push_back({file, *state});
   }
   return inputs;
 }

@@ -18,7 +18,6 @@ void prepare_for_dead_ends(const std::filesystem::path& work_dir, uint32_t claim
 
 // Notices which dead ends a job tries on this machine, whatever file system they are on. The
 // attempt's other watchers here share the tripwires, and the last of them removes them.
-// It also notices a write to a stand-in, which the job may undo before anyone else looks.
 class Tripwires {
  public:
   // Throws std::runtime_error.
@@ -44,7 +43,6 @@ class Tripwires {
   Descriptor questions_;
   bool has_news_ = false;
   std::map<int, const study::DeadEnd*> folders_;
-  std::map<int, std::filesystem::path> stand_ins_;
 };
 
 }  // namespace quorra::launcher

@@ -5,7 +5,7 @@ import pytest
 import xarray
 
 from support.cluster import MakeCluster, private_network
-from support.given_values import counted_runs, send_runs
+from support.given_values import send_runs
 from system.test_packages_in_place import install
 from system.test_work_dirs import study_of
 

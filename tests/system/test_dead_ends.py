@@ -159,7 +159,7 @@ OTHER_NODE = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm; e
 FAR_SOLVER = [sys.executable, "../a/b/c/bin/solver.py", "{home}"]
 ASKS_ANOTHER_NODE = f"""
 folder = pathlib.Path(__file__).parent.parent / "RAIN".lower()
-(home / "started").touch()
+(home / "STARTED".lower()).touch()
 send(run + len(os.popen({shlex.join(OTHER_NODE)!r} + f" cat {{folder}}/0.dat").read()) - 1)
 """
 ONLY_THE_SECOND_RANK_LOOKS = """

@@ -84,13 +84,14 @@ GOES_AS_IT_IS_COPIED = r"""
 #include <fcntl.h>
 #include <stdarg.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-int open(const char* path, int flags, ...) {
+int openat(int folder, const char* path, int flags, ...) {
   va_list more;
   va_start(more, flags);
   if (strstr(path, "plot.py") && !(flags & O_NONBLOCK)) unlink(path);
-  return openat(AT_FDCWD, path, flags, va_arg(more, int));
+  return syscall(SYS_openat, folder, path, flags, va_arg(more, int));
 }
 """
 

@@ -297,7 +297,7 @@ def test_a_trial_by_hand_takes_no_file_from_the_runs(make_cluster: MakeCluster) 
     wait_for_all(cluster, "ready")
     for change in "touch", "rm":  # a trial's output is empty until it is flushed
         subprocess.run([change, "balance.txt"], cwd=cluster.home, check=True)
-        time.sleep(1)  # the launcher looks at its inputs four times a second
+        time.sleep(1)  # in which it might be passed on
     (cluster.home / "go").touch()
     assert running.wait(120) == 0
     assert [file.read_text() for file in cluster.dir.glob("runs/*/1/balance.txt")] == ["kept"] * 2

@@ -2,10 +2,12 @@
 
 import sys
 import time
+from typing import Any
 
 import pytest
 
 from support.cluster import Cluster, MakeCluster, wait_until
+from support.given_values import counted_runs
 from system.test_work_dirs import WAITS, assert_each_run_sent_its_number, study_of, wait_for_all
 
 SOLVER = [sys.executable, "solver.py", "{home}"]
@@ -104,21 +106,55 @@ if not deck.exists():
     deck.write_text(str(run))
 send(deck.read_text())
 """
-LIKE_A_SPIN_UP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a spin-up's one result looks the same"
-)
 
 
-@pytest.mark.parametrize("first_runs", [2, pytest.param(1, marks=LIKE_A_SPIN_UP)])
-def test_another_study_is_not_given_a_file_that_each_run_writes(
-    make_cluster: MakeCluster, first_runs: int
-) -> None:
-    lines = 'deck = pathlib.Path("case/deck")' + AS_MAKE_WOULD
-    cluster = study_of(make_cluster, lines, count=first_runs)
-    cluster.run()
-    cluster.revise({"name": "levee", "runs": {"command": [*SOLVER, "case", "--levee"], "count": 2}})
+def begin_another_study(cluster: Cluster, **runs: Any) -> None:
+    runs = {"command": [*SOLVER, "case", "--levee"], "count": 2} | runs
+    cluster.revise({"name": "levee", "runs": runs})
     cluster.study_file = cluster.study_file.rename(cluster.home / "levee.toml")
     cluster.dir = cluster.home / "levee"
+
+
+def test_another_study_is_not_given_a_file_that_each_run_writes(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, 'deck = pathlib.Path("case/deck")' + AS_MAKE_WOULD)
+    cluster.run()
+    begin_another_study(cluster)
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+@pytest.mark.parametrize(
+    "deck, runs",
+    [("case/deck", {}), ("../bed/deck", {}), ("case/deck", {"templates": ["case"]})],
+    ids=["named", "outside", "template"],
+)
+def test_nor_one_that_a_single_run_wrote(
+    make_cluster: MakeCluster, deck: str, runs: dict[str, Any]
+) -> None:
+    cluster = study_of(make_cluster, f'deck = pathlib.Path("{deck}")' + AS_MAKE_WOULD, count=1)
+    (cluster.home / "../bed").mkdir()
+    cluster.run()
+    begin_another_study(cluster, **runs)
+    refusal = " ".join(cluster.run(check=False).stderr.split())
+    assert "another study" in refusal and f'"{deck}"' in refusal.partition("links = ")[2]
+    assert not counted_runs(cluster.up())
+
+
+SPINS_UP = """
+if "--levee" not in sys.argv:
+    os.mkdir("case/state")
+    pathlib.Path("case/state/level").write_text("7")
+send(run + sum(int(open(one).read()) for one in os.popen("find case -type f").read().split()) - 7)
+"""
+
+
+@pytest.mark.parametrize("listed", ["case/state", "case/state/level"])
+def test_a_spin_ups_result_costs_one_line(make_cluster: MakeCluster, listed: str) -> None:
+    cluster = study_of(make_cluster, SPINS_UP, count=1)
+    cluster.run()
+    begin_another_study(cluster)
+    assert '"case/state/level"' in cluster.run(check=False).stderr
+    cluster.revise({"runs": {"links": [listed]}})
     cluster.run()
     assert_each_run_sent_its_number(cluster)
 
@@ -149,7 +185,7 @@ def run_beside_a_trial(cluster: Cluster) -> None:
     running = cluster.start_run()
     wait_for_all(cluster, "ready")
     (cluster.home / "prepared").touch()
-    time.sleep(1)  # the launcher looks at its inputs four times a second
+    time.sleep(1)  # in which it might be passed on
     (cluster.home / "go").touch()
     running.wait(120)
 

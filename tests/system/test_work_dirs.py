@@ -209,7 +209,7 @@ while not (home / "go").exists():
     time.sleep(0.05)
 """
 OVERWRITES = """
-with open("case/terrain", "r+b", buffering=0) as file:
+with open(sys.argv[2], "r+b", buffering=0) as file:
     file.write(bytes([run]))
     meet()
     file.seek(0)
@@ -224,12 +224,21 @@ def wait_for_all(cluster: Cluster, mark: str) -> None:
     wait_until(lambda: len(list(cluster.home.glob(f"{mark}-*"))) == RUNS, f"the runs' {mark}")
 
 
+def test_runs_that_write_a_large_input_each_read_their_own(make_cluster: MakeCluster) -> None:
+    command = [sys.executable, "solver.py", "{home}", "case/terrain"]
+    cluster = study_of(make_cluster, OVERWRITES, command=command)
+    with open(cluster.home / "case/terrain", "wb") as file:
+        file.truncate(65 << 20)
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
 def test_the_library_refuses_a_shared_write_that_no_launcher_sees(
     make_cluster: MakeCluster,
 ) -> None:
     cluster = study_of(make_cluster, WAITS + OVERWRITES)
-    with open(cluster.home / "case/terrain", "wb") as file:
-        file.truncate(65 << 20)
+    (terrain := cluster.home / "case/terrain").write_text("9")
+    cluster.revise({"runs": {"command": [sys.executable, "solver.py", "{home}", str(terrain)]}})
     running = cluster.start_run()
     wait_for_all(cluster, "ready")
     launcher = stop_launcher(cluster)
@@ -238,8 +247,8 @@ def test_the_library_refuses_a_shared_write_that_no_launcher_sees(
     counted = counted_runs(cluster)
     os.kill(launcher, signal.SIGCONT)
     assert counted == []
-    assert running.wait(120) == 0
-    assert_each_run_sent_its_number(cluster)
+    assert running.wait(120) != 0
+    assert not counted_runs(cluster.up())
 
 
 def test_the_next_launcher_collects_the_results_of_one_that_was_killed(

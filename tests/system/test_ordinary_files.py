@@ -1,0 +1,73 @@
+"""An input behaves as an ordinary file of the run's own, or the run does not count."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from support.cluster import BUILD, MakeCluster
+from support.given_values import counted_runs
+from system.test_work_dirs import assert_each_run_sent_its_number, study_of
+
+UNPACKERS = {"gzip": "gunzip", "xz": "unxz", "bzip2": "bunzip2", "zstd": "unzstd"}
+UNPACKS = """
+os.system("{unpacker} {folder}/day*")
+send(run + len(list(pathlib.Path("{folder}").glob("day?"))) - 3)
+"""
+
+
+def test_gunzip_unpacks_every_large_input(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, UNPACKS.format(unpacker="gunzip", folder="case"))
+    for day in range(3):
+        (file := cluster.home / f"case/day{day}").write_bytes(os.urandom(23 << 20))
+        subprocess.run(["gzip", "-1", file], check=True)
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+@pytest.mark.parametrize("packer", UNPACKERS)
+def test_an_unpacker_passes_over_no_unlisted_file_unseen(
+    make_cluster: MakeCluster, packer: str
+) -> None:
+    cluster = study_of(make_cluster, UNPACKS.format(unpacker=UNPACKERS[packer], folder="."))
+    (cluster.home / "case").rmdir()  # a folder for results would give the job its tools anyway
+    for day in range(3):
+        (file := cluster.home / f"day{day}").write_text("1")
+        subprocess.run([packer, "-k", file], check=True)
+        file.unlink()
+    refusal = " ".join(cluster.run(check=False).stderr.split())
+    assert not counted_runs(cluster.up())
+    links = json.loads(refusal.partition("links = ")[2].partition("]")[0] + "]")
+    cluster.down()
+    cluster.revise({"runs": {"links": links}})
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+@pytest.mark.parametrize(
+    "command, is_refused",
+    [(["./run.sh"], True), (["sh", "outer.sh"], True), (["sh", "run.sh"], False)],
+    ids=["command", "helper", "interpreted"],
+)
+def test_a_program_that_a_noexec_directory_cannot_run_is_refused_for_that(
+    make_cluster: MakeCluster, command: list[str], is_refused: bool
+) -> None:
+    cluster = study_of(make_cluster, "send(run)", command=command)
+    (cluster.home / "outer.sh").write_text("./run.sh\n")
+    (cluster.home / "run.sh").write_text(f"#!/bin/sh\nexec {sys.executable} solver.py .\n")
+    (cluster.home / "run.sh").chmod(0o755)
+    (cluster.home / "../scratch").mkdir()
+    line = 'mount -t tmpfs -o noexec none ../scratch && "$0" run "$1" --dir ../scratch/study'
+    words = ["unshare", "-m", "sh", "-c", line, BUILD / "bin/quorra", cluster.study_file]
+    done = subprocess.run(
+        [*map(str, words)],
+        cwd=cluster.home,
+        env=cluster.environment,
+        capture_output=True,
+        text=True,
+    )
+    assert ("mounted noexec" in " ".join(done.stderr.split())) == is_refused, done.stderr
+    assert (done.returncode != 0) == is_refused
