@@ -10,7 +10,12 @@ target_link_libraries(quorra-sim PRIVATE quorra_sim CLI11::CLI11)
 file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cpp)
 add_executable(scenarios_test ${scenarios})
 target_link_libraries(scenarios_test PRIVATE quorra_sim GTest::gmock_main)
-add_test(NAME sim.scenarios COMMAND scenarios_test)
+# Together they take minutes, so GoogleTest deals them out among 16 processes.
+foreach(shard RANGE 15)
+  add_test(NAME sim.scenarios.${shard} COMMAND scenarios_test)
+  set_tests_properties(sim.scenarios.${shard} PROPERTIES
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 
 foreach(first RANGE 1 2400 200)
   add_test(NAME sim.seeds.${first} COMMAND quorra-sim --seed ${first} --count 200)

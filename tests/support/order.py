@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from support.durations import SHORT_S, key_of, recorded
+
 # The system tests of these files may take minutes, as may any test outside tests/system.
 LONG_SYSTEM_TESTS = {
     "test_designs",
@@ -32,10 +34,13 @@ def is_long(file: Path) -> bool:
 def arrange(tests: list[pytest.Function]) -> None:
     """Long tests come first, so that no worker is left with one when the others have finished.
 
+    The longer a test took when it was last timed, the nearer to the start it is moved. One that
+    has not been timed is judged by its file.
+
     Those of a file are spread out, since together they might want all the memory or all the cores.
     But those that share a fixture go to one worker, in their own order, which makes one long test.
     """
-    places = {}
+    places, durations = {}, recorded()
     for file, group in itertools.groupby(tests, lambda test: test.path):
         of_file = list(group)
         for index, test in enumerate(of_file):
@@ -43,5 +48,7 @@ def arrange(tests: list[pytest.Function]) -> None:
                 test.add_marker(pytest.mark.xdist_group(file.stem))
                 places[test] = 0.0
             else:
-                places[test] = (index + 0.5) / len(of_file) + (0 if is_long(file) else 1)
+                seconds = durations.get(key_of(test.nodeid), SHORT_S)
+                late = 0 if seconds > SHORT_S or is_long(file) else 1
+                places[test] = ((index + 0.5) / len(of_file) + late) * SHORT_S / seconds
     tests.sort(key=places.__getitem__)
