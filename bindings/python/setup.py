@@ -21,7 +21,9 @@ def built() -> Path:
     if "QUORRA_BUILD" in os.environ:
         return Path(os.environ["QUORRA_BUILD"])
     if not (CLONE / "build" / "build.ninja").exists():
-        subprocess.run(["cmake", "--preset", "release", "--fresh"], cwd=CLONE, check=True)
+        without_ccache = "-DCMAKE_CXX_COMPILER_LAUNCHER="
+        configure = ["cmake", "--preset", "release", "--fresh", without_ccache]
+        subprocess.run(configure, cwd=CLONE, check=True)
     jobs = str(min(8, os.cpu_count() or 1))  # the largest files take 1 GB each to compile
     targets = "quorra_program", "quorra_python", "quorra-synthetic-host"
     subprocess.run(["ninja", "-C", CLONE / "build", "-j", jobs, *targets], check=True)
