@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "rank/kept_values.h"
 #include "study/state_memory.h"
 
 namespace quorra::rank {
@@ -148,7 +147,7 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& given, uint64_t m
   const std::vector<SlabGroup> groups =
       on_disk() ? arithmetic.small_groups(id_)
                 : arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));
-  const size_t kept = layout.kept_bytes({id_, id_ + 1}) > 0 ? runs.size() : 0;
+  const size_t kept = arithmetic.keeps_runs(id_) ? runs.size() : 0;
   const size_t parts = groups.size() + (kept > 0);
   const auto codes = std::make_shared<Codes>(after->slabs.size() + kept, parts);
 
@@ -170,12 +169,12 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& given, uint64_t m
       return arithmetic.fold(id, group, runs, ahead, *foresight, *before, *after, codes->table);
     };
   }
-  auto fold = [&layout, id = id_, fold_group = std::move(fold_group), runs, groups, codes,
+  auto fold = [&arithmetic, id = id_, fold_group = std::move(fold_group), runs, groups, codes,
                most_bytes, forgotten](size_t part) {
     if (part == 0) forgotten->clear();
     auto pieces = part < groups.size()
                       ? fold_group(groups[part])
-                      : kept_sections(layout, id, runs, std::span(codes->table).last(runs.size()));
+                      : arithmetic.keep(id, runs, std::span(codes->table).last(runs.size()));
     for (const Buffer& piece : pieces) codes->bytes += piece.size();
     if (codes->bytes <= most_bytes) codes->pieces[part] = std::move(pieces);
   };
@@ -219,9 +218,9 @@ void LiveShard::published(Label label) {
   const ShardArithmetic& arithmetic = context_.arithmetic;
   std::vector<BundleIndex> due;
   for (BundleIndex index = 0; index < last_->slabs.size(); ++index) {
+    const estimator::Estimator* estimator = arithmetic.resident(id_, index);
     const estimator::Slab slab = arithmetic.bundles().joined(id_, index);
-    if (slab.cells > 0 && arithmetic.estimator(index).should_settle(slab, last_->slabs[index]))
-      due.push_back(index);
+    if (estimator && estimator->should_settle(slab, last_->slabs[index])) due.push_back(index);
   }
   // Until the next fold, the room that it may need is shared between staging and readers who are an
   // epoch behind.
@@ -239,7 +238,7 @@ void LiveShard::published(Label label) {
     for (size_t i = part * share; i < std::min((part + 1) * share, due.size()); ++i) {
       const BundleIndex index = due[i];
       estimator::SlabState& slab = after->slabs[index];
-      slab = arithmetic.estimator(index).settle(arithmetic.bundles().joined(id, index), slab);
+      slab = arithmetic.resident(id, index)->settle(arithmetic.bundles().joined(id, index), slab);
     }
   };
   const auto finish = [this, after, room](bool sound) {

@@ -4,12 +4,14 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
 
+#include "platform/base/errors.h"
 #include "platform/env/loop.h"
-#include "rank/shard_arithmetic.h"
+#include "rank/shard_state.h"
 
 namespace quorra::rank {
 

@@ -19,6 +19,15 @@ class Reads {
   void reconcile();
 
  private:
+  struct Lack {
+    wire::Answer::Status status;
+    const char* why;
+  };
+
+  // Fills `sources`, or says why it cannot.
+  std::optional<Lack> gather(const Shard& shard, const wire::Read& read, const ReadNeeds& needs,
+                             ReadSources& sources);
+
   RankContext& context_;
   protocol::InboundChannels& inbound_;
   const Shards& shards_;

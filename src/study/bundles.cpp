@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "estimator/binned/shape.h"
 #include "study/dry_value.h"
 
 namespace quorra::study {
@@ -13,7 +14,8 @@ constexpr uint32_t kBundleCells = 512;
 // The same for fields that can share an estimator.
 Bytes likeness(const Layout& layout, Field field) {
   const uint64_t period = layout.sampling_period(field);
-  const auto mark = layout.dry_ends.empty() ? std::nullopt : Absence(layout, field).stored_mark;
+  std::optional<double> mark;
+  if (!layout.dry_ends.empty()) mark = Absence(layout, field).stored_mark;
   field.name.clear();
   field.steps = field.first_slab = 0;
   field.derived.reset(), field.never.reset(), field.tolerance.reset();
@@ -22,6 +24,12 @@ Bytes likeness(const Layout& layout, Field field) {
   Encoder(bytes).put(period);
   Encoder(bytes).put(mark);
   return bytes;
+}
+
+// One chain, unless the shards are so narrow that a strip of it would be too small to store apart.
+uint32_t binned_layers(const Place& place) {
+  constexpr uint32_t kFewestCells = 512;  // part of the format
+  return estimator::binned::kChainSteps * std::max(kFewestCells / place.shard_cells, 1u);
 }
 
 }  // namespace
@@ -35,19 +43,35 @@ Bundles::Bundles(const Layout& layout) : places_(layout.places) {
   QUORRA_CHECK(layout.bundling.phases > 0);
   std::map<std::string, std::map<uint32_t, BundleIndex>> with_room;  // by likeness and phase
   for (uint32_t index = 0; const Field& field : layout.fields) {
+    const Place& place = places_[field.place];
     auto& alike = with_room[std::string(text_of(likeness(layout, field)))];
     for (uint32_t step = 0; step < field.steps; ++step) {
+      if (field.error) {
+        if (step % binned_layers(place) == 0) bundles_.push_back({index, field.place, step});
+        add(size() - 1, field, step);
+        continue;
+      }
       const uint32_t phase = step % layout.bundling.phases;
       const auto [open, is_new] = alike.try_emplace(phase, size());
       if (is_new) bundles_.push_back({index, field.place, phase});
-      Bundle& bundle = bundles_[open->second];
-      positions_.push_back({open->second, static_cast<uint32_t>(bundle.slabs.size())});
-      bundle.slabs.push_back(field.first_slab + step);
-      bundle.steps.push_back(step);
-      if (bundle.slabs.size() >= layout.bundling.layers(places_[field.place])) alike.erase(open);
+      add(open->second, field, step);
+      if (slabs(open->second).size() >= layout.bundling.layers(place)) alike.erase(open);
     }
     ++index;
   }
+  for (Bundle& bundle : bundles_) {
+    bundle.first_section = checkpoint_sections_++;
+    if (!layout.fields[bundle.field].error) continue;
+    checkpoint_sections_ += estimator::binned::strips_in(places_[bundle.place].shard_cells) *
+                            layout.scenarios.count() * uint32_t(bundle.slabs.size());
+  }
+}
+
+void Bundles::add(BundleIndex index, const Field& field, uint32_t step) {
+  Bundle& bundle = bundles_[index];
+  positions_.push_back({index, static_cast<uint32_t>(bundle.slabs.size())});
+  bundle.slabs.push_back(field.first_slab + step);
+  bundle.steps.push_back(step);
 }
 
 estimator::Slab Bundles::joined(ShardId shard, BundleIndex index) const {

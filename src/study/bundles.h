@@ -13,7 +13,8 @@ namespace quorra::study {
 Bundling fresh_bundling(const estimator::EstimatorSpec& spec);
 
 // A bundle's layers are slabs of one shard that have the same estimator, and their rounds at the
-// same run counts. Every shard has the same bundles. Which slab goes where is part of the format.
+// same run counts. Those of a binned field are consecutive steps of that field alone, in whole
+// chains. Every shard has the same bundles. Which slab goes where is part of the format.
 class Bundles {
  public:
   struct Position {
@@ -32,17 +33,26 @@ class Bundles {
   // As that estimator is given it. It must not outlive this object.
   estimator::Slab joined(ShardId shard, BundleIndex index) const;
 
+  // In a checkpoint, a bundle has one section. But that of a binned field has one for the runs of
+  // each scenario, and then one for each summary, as [strip][scenario][layer].
+  uint32_t first_in_checkpoint(BundleIndex index) const { return bundles_[index].first_section; }
+  uint32_t checkpoint_sections() const { return checkpoint_sections_; }
+
  private:
   struct Bundle {
     uint32_t field, place;
     uint32_t phase;  // the step whose rounds it has
     std::vector<SlabIndex> slabs;
     std::vector<uint32_t> steps;
+    uint32_t first_section = 0;
   };
+
+  void add(BundleIndex index, const Field& field, uint32_t step);
 
   std::vector<Place> places_;
   std::vector<Bundle> bundles_;
   std::vector<Position> positions_;
+  uint32_t checkpoint_sections_ = 0;
 };
 
 }  // namespace quorra::study

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "estimator/binned/error.h"
 #include "estimator/spec.h"
 #include "estimator/statistic.h"
 #include "platform/base/codec.h"
@@ -112,6 +113,10 @@ struct Field {
   SlabIndex first_slab = 0;         // set when its Layout is cut
   QUORRA_FIELDS(name, precision, place, steps, derived, never, gauges, thresholds, moments, inputs,
                 keep_values, tolerance, first_slab)
+  // Makes it a binned field (estimator/binned/spec.h), whatever the study's estimator. Off because
+  // only the user knows what error is small enough. Set it for any large study. It is encoded apart
+  // from the rest. See journal/binned-fields.md.
+  std::optional<estimator::ErrorInUnits> error;
 
   // Never kRates, since those may come and go.
   bool has(estimator::Option option) const {

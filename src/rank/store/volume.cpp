@@ -38,7 +38,7 @@ bool Volume::fits(const SegmentHeader& header, ShardId shard) const {
       return header.sections >= bundles &&
              header.sections - bundles <= (keeps ? header.label.runs : 0);
     case SegmentKind::kCheckpoint:
-      return header.sections == bundles;
+      return header.sections == checkpoint_sections;
     case SegmentKind::kArchive:
       return keeps && header.sections <= header.label.runs;
     case SegmentKind::kHandoff:

@@ -16,8 +16,9 @@ struct Volume {
   Disk& disk;
   uint64_t study_id = 0;
   uint32_t slabs = 0;
-  ShardId keeping_shards = 0;           // the first so many have kept values
-  uint32_t bundles = slabs;             // the sections of a checkpoint; a handoff has its slabs
+  ShardId keeping_shards = 0;  // the first so many have kept values
+  uint32_t bundles = slabs;    // the sections of a record; a handoff has its slabs
+  uint32_t checkpoint_sections = bundles;
   std::atomic<uint64_t> next_file = 0;  // file names are never reused
   std::atomic<uint64_t> bytes_written = 0;
   std::atomic<uint64_t> damage_found = 0;

@@ -1,10 +1,10 @@
-#include "rank/kept_values.h"
+#include "rank/fields/kept_values.h"
 
 #include <gtest/gtest.h>
 
 #include "estimator/accuracy.h"
 #include "protocol/ledger/ledger.h"
-#include "rank/exact_maps.h"
+#include "rank/fields/exact_maps.h"
 #include "simulated/disk.h"
 
 namespace quorra::rank {
@@ -65,7 +65,7 @@ class KeptValues : public testing::Test {
       pieces.push_back(Buffer::copy_of(std::as_bytes(std::span(values))));
       table.push_back(Section::of(pieces.back().view()));
     }
-    if (!dense) pieces = kept_sections(layout, 0, staged, std::span(table).last(count));
+    if (!dense) pieces = arithmetic.keep(0, staged, std::span(table).last(count));
     pieces.insert(pieces.begin(),
                   segment_preface(kStudy, {SegmentKind::kRecord, 0, epoch, epoch, runs}, table));
     store.append({{parse_header(kStudy, pieces[0].view())}}, pieces, UINT64_MAX);

@@ -121,8 +121,8 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
   void expect_the_references_map(const ShardState& state, SlabIndex slab) const {
     Bytes map, expected;
     const estimator::MapQuestion question{kStatistics, {estimator::Plane::kEstimate}, 0, kCells};
-    context.arithmetic.estimator(slab).answer(layout.slab(0, slab), state.slabs[slab], {{question}},
-                                              map);
+    context.arithmetic.resident(0, slab)->answer(layout.slab(0, slab), state.slabs[slab],
+                                                 {{question}}, map);
     const estimator::Reference<Real> reference(layout.estimator);
     for (const estimator::Statistic& statistic : kStatistics) {
       for (size_t cell = 0; cell < kCells; ++cell) {

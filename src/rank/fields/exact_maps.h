@@ -7,13 +7,13 @@
 namespace quorra::rank {
 
 // Whether a read asks for any such map, and whether it asks for nothing else.
-bool has_exact_maps(const study::Layout& layout, const wire::Read& read);
-bool has_only_exact_maps(const study::Layout& layout, const wire::Read& read);
+bool has_exact_maps(const wire::Read& read);
+bool has_only_exact_maps(const wire::Read& read);
 
-// A read that the estimator can answer, with an answer of the same shape.
-wire::Read for_estimator(wire::Read read);
+// A read that the field's summary can answer, with an answer of the same shape.
+wire::Read for_summary(wire::Read read);
 
-// Overwrites those maps in `answer`, which the estimator gave to that from any state. `segments`
+// Overwrites those maps in `answer`, which the summary gave to that from any state. `segments`
 // have the runs of the read's `manifest`. Blocks, and throws as KeptScan does.
 void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
                      std::span<const SegmentPtr> segments, std::span<const RunId> manifest,

@@ -1,4 +1,4 @@
-#include "rank/kept_scan.h"
+#include "rank/fields/kept_scan.h"
 
 #include <numeric>
 
@@ -21,49 +21,25 @@ KeptScan::KeptScan(const ShardArithmetic& arithmetic, const wire::Read& read,
     std::ranges::sort(series_, {}, &Series::number);
   QUORRA_CHECK(series_.back().number < field_.series);
   rest_ = series_;
+  std::vector<uint32_t> windows;
   for (const Series& series : series_) {
     const auto window = static_cast<uint32_t>(field_.first_window + series.number / kWindowSeries);
-    if (windows_.empty() || windows_.back() != window) windows_.push_back(window);
+    if (windows.empty() || windows.back() != window) windows.push_back(window);
   }
-  bytes_.resize(windows_.size());
+  std::vector<StoredBlock> blocks;
   uint32_t next = first_run;
   for (const SegmentPtr& segment : segments) {
-    for (StoredBlock& block :
-         StoredBlock::in(*segment, arithmetic, shape_, next, end_run, windows_)) {
-      for (size_t i = 0; i < block.windows.size(); ++i)
-        bytes_[place_of(block.windows[i])] += block.extents[i].section.bytes;
-      blocks_.push_back(std::move(block));
-    }
+    std::ranges::move(kept_blocks_in(*segment, arithmetic, shape_, next, end_run, windows),
+                      std::back_inserter(blocks));
     next = segment->label().runs;
   }
   QUORRA_CHECK(next >= end_run);
-}
-
-size_t KeptScan::place_of(uint32_t window) const {
-  return std::ranges::lower_bound(windows_, window) - windows_.begin();
-}
-
-void KeptScan::read_batch() {
-  size_t end = current_ + 1;
-  for (uint64_t bytes = bytes_[current_]; end < windows_.size(); ++end) {
-    bytes += bytes_[end];
-    if (bytes > study::kScanBatchBytes) break;
-  }
-  batch_start_ = current_;
-  pieces_.assign(end - current_, {});
-  for (const StoredBlock& block : blocks_) {
-    const auto& own = block.windows;
-    size_t i = std::ranges::lower_bound(own, windows_[current_]) - own.begin();
-    const size_t last = std::ranges::upper_bound(own, windows_[end - 1]) - own.begin();
-    for (Buffer& contents : block.read(shape_, i, last))
-      pieces_[place_of(own[i++]) - batch_start_].push_back({&block, std::move(contents)});
-  }
+  scan_ = WindowScan(std::move(blocks), std::move(windows), study::kScanBatchBytes);
 }
 
 std::span<const KeptScan::Series> KeptScan::next() {
   if (rest_.empty()) return {};
-  current_ = begun_++;
-  if (current_ == batch_start_ + pieces_.size()) read_batch();
+  pieces_ = scan_.next();
   const uint64_t origin = rest_[0].number / kWindowSeries * kWindowSeries;
   before_.fill(0);
   slots_.clear();

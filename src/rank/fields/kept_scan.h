@@ -3,7 +3,7 @@
 #include <array>
 #include <cstring>
 
-#include "rank/kept_blocks.h"
+#include "rank/fields/kept_blocks.h"
 
 namespace quorra::rank {
 
@@ -35,7 +35,7 @@ class KeptScan {
   // once. `run` is a place in the manifest.
   template <class Real>
   void for_each_wet(auto visit) const {
-    for (const Piece& piece : pieces_[current_ - batch_start_]) {
+    for (const WindowScan::Piece& piece : pieces_) {
       const auto visit_run = [&](uint32_t in_block, ByteView spans) {
         const uint32_t run = piece.block->first_run + in_block;
         if (run < piece.block->first_wanted || run >= end_run_) return;
@@ -53,24 +53,12 @@ class KeptScan {
   }
 
  private:
-  // One block's part of a window.
-  struct Piece {
-    const StoredBlock* block;
-    Buffer contents;
-  };
-
-  size_t place_of(uint32_t window) const;  // in windows_
-  void read_batch();
-
   const KeptShape shape_;
   const KeptShape::Field field_;
   const uint32_t end_run_;
-  std::vector<Series> series_;     // ascending
-  std::vector<uint32_t> windows_;  // of those
-  std::vector<uint64_t> bytes_;    // of each, in all the blocks
-  std::vector<StoredBlock> blocks_;
-  size_t begun_ = 0, current_ = 0, batch_start_ = 0;  // in windows_
-  std::vector<std::vector<Piece>> pieces_;            // of each window of the batch
+  std::vector<Series> series_;  // ascending
+  WindowScan scan_;
+  std::span<const WindowScan::Piece> pieces_;  // of the present window
   std::span<const Series> rest_;
   // The window's wanted slots, ascending, and how many of those come before each of its slots.
   std::vector<uint16_t> slots_;

@@ -11,10 +11,6 @@
 
 namespace quorra::rank {
 
-// Fills a record's last `rows`, one for each run, and returns those sections in pieces.
-std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
-                                  std::span<const RunValues> runs, std::span<Section> rows);
-
 // Copies the values of consecutive records to new archives.
 void archive_kept_values(const ShardArithmetic& arithmetic, uint64_t study_id,
                          std::span<const SegmentPtr> records, ShardStore& store);

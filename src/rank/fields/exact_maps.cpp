@@ -1,12 +1,13 @@
-#include "rank/exact_maps.h"
+#include "rank/fields/exact_maps.h"
 
 #include <functional>
+#include <utility>
 
 #include "estimator/exact_series.h"
 #include "estimator/moments/moments.h"
 #include "estimator/pairing.h"
 #include "estimator/weighted_series.h"
-#include "rank/kept_scan.h"
+#include "rank/fields/kept_scan.h"
 #include "study/dry_value.h"
 
 namespace quorra::rank {
@@ -275,23 +276,22 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
 
 }  // namespace
 
-bool has_exact_maps(const study::Layout& layout, const wire::Read& read) {
+bool has_exact_maps(const wire::Read& read) {
   const auto* map = std::get_if<MapQuestion>(&read.question);
-  return map && layout.fields[read.field].keep_values && !read.values && !read.steps.empty() &&
+  return map && !read.values && !read.steps.empty() &&
          std::ranges::any_of(map->statistics, std::bind_front(is_exact, std::cref(read)));
 }
 
-bool has_only_exact_maps(const study::Layout& layout, const wire::Read& read) {
-  return has_exact_maps(layout, read) &&
+bool has_only_exact_maps(const wire::Read& read) {
+  return has_exact_maps(read) &&
          std::ranges::all_of(std::get<MapQuestion>(read.question).statistics,
                              std::bind_front(is_exact, std::cref(read)));
 }
 
-wire::Read for_estimator(wire::Read read) {
+wire::Read for_summary(wire::Read read) {
   auto* map = std::get_if<MapQuestion>(&read.question);
-  if (!map || !read.weighting) return read;
-  std::ranges::replace_if(map->statistics, std::bind_front(is_exact, std::cref(read)),
-                          estimator::Statistic{estimator::Statistic::Kind::kMinimum});
+  if (!std::exchange(read.weighting, std::nullopt) || !map) return read;
+  std::ranges::fill(map->statistics, estimator::Statistic{estimator::Statistic::Kind::kMinimum});
   std::ranges::replace_if(map->planes, estimator::is_confidence, estimator::Plane::kEstimate);
   return read;
 }

@@ -1,15 +1,12 @@
-#include "rank/kept_values.h"
+#include "rank/fields/kept_values.h"
 
 #include <cstring>
 #include <numeric>
 
-#include "rank/kept_scan.h"
-#include "rank/store/section_writer.h"
+#include "rank/fields/kept_scan.h"
 
 namespace quorra::rank {
 namespace {
-
-constexpr size_t kBytesAtOnce = 4 << 20;
 
 class FileInMemory final : public File {
  public:
@@ -32,27 +29,6 @@ class FileInMemory final : public File {
   Bytes contents_;
 };
 
-// A window may have the end of one step and the start of the next.
-void add_field(const study::Field& field, const KeptShape::Field& shape, auto values_of,
-               BlockWriter& block) {
-  thread_local Bytes partial;
-  partial.clear();
-  const size_t whole = kWindowSeries * shape.width;
-  uint32_t window = shape.first_window;
-  for (uint32_t step = 0; shape.series > 0 && step < field.steps; ++step) {
-    const std::byte* const values = values_of(field.first_slab + step);
-    for (ByteView rest(values, shape.series / field.steps * shape.width); !rest.empty();) {
-      const ByteView part = rest.first(std::min(rest.size(), whole - partial.size()));
-      rest = rest.subspan(part.size());
-      partial.insert(partial.end(), part.begin(), part.end());
-      if (partial.size() < whole) continue;
-      block.add_values(window++, partial);
-      partial.clear();
-    }
-  }
-  if (!partial.empty()) block.add_values(window, partial);
-}
-
 // Fills an answer that is laid out as [step][run][cell].
 template <class Real>
 void fill_values(KeptScan& scan, const wire::KeptRange& range, MutableBytes answer) {
@@ -74,36 +50,13 @@ void fill_values(KeptScan& scan, const wire::KeptRange& range, MutableBytes answ
 
 }  // namespace
 
-std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
-                                  std::span<const RunValues> runs, std::span<Section> rows) {
-  thread_local Bytes pending, scratch;
-  SectionWriter sections(rows, pending);
-  const KeptShape shape(layout, shard);
-  BlockWriter block(shape);
-  for (const RunValues& run : runs) {
-    const auto values_of = [&](SlabIndex slab) {
-      const std::byte* const values = run.of(slab, scratch);
-      QUORRA_CHECK(values);
-      return values;
-    };
-    for (size_t i = 0; i < layout.fields.size(); ++i)
-      add_field(layout.fields[i], shape.fields[i], values_of, block);
-    block.end_run();
-    if (&run != &runs.back() && block.bytes() < kBytesAtOnce) continue;
-    const uint32_t count = block.runs();
-    block.finish(sections.out());
-    for (uint32_t i = 0; i < count; ++i) sections.end_section();
-  }
-  return sections.finish();
-}
-
 void archive_kept_values(const ShardArithmetic& arithmetic, uint64_t study_id,
                          std::span<const SegmentPtr> records, ShardStore& store) {
   if (records.empty()) return;
   const KeptShape shape(arithmetic.layout(), records[0]->label().shard);
   std::vector<uint32_t> windows(shape.windows);
   std::iota(windows.begin(), windows.end(), 0);
-  BlockWriter merged(shape);
+  BlockWriter merged(shape.windows);
   std::vector<Section> table;
   std::vector<Buffer> pieces(1);  // the first is for the preface
   const auto end_block = [&] {
@@ -111,17 +64,17 @@ void archive_kept_values(const ShardArithmetic& arithmetic, uint64_t study_id,
     const size_t first = table.size();
     table.resize(first + merged.runs(), Section::of({}));
     Bytes block;
-    merged.finish(block);
+    finish_kept_block(shape, merged, block);
     table[first] = Section::of(block);
     pieces.push_back(Buffer::copy_of(block));
   };
   for (const SegmentPtr& record : records) {
     SegmentLabel label = record->label();
     for (const StoredBlock& block :
-         StoredBlock::in(*record, arithmetic, shape, first_kept_run(*record, arithmetic),
-                         label.runs, windows)) {
+         kept_blocks_in(*record, arithmetic, shape, first_kept_run(*record, arithmetic), label.runs,
+                        windows)) {
       merged.add_block(block);
-      if (merged.bytes() >= kBytesAtOnce) end_block();
+      if (merged.bytes() >= kKeptBlockBytes) end_block();
     }
     if (record != records.back() && table.empty()) continue;
     end_block();

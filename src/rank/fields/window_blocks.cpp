@@ -1,0 +1,139 @@
+#include "rank/fields/window_blocks.h"
+
+#include <algorithm>
+
+namespace quorra::rank {
+namespace {
+
+constexpr size_t kHeadBytes = 12;  // a Section, which is that of the directory
+
+struct DirectoryRow {
+  uint32_t window = 0;
+  Section section;
+  QUORRA_FIELDS(window, section)
+};
+
+void put_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin(), bytes.end()); }
+
+}  // namespace
+
+void put_entry(uint32_t runs_passed_over, ByteView entry, Bytes& out) {
+  put_number(runs_passed_over, out);
+  put_sized(entry, out);
+}
+
+void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows,
+                       std::span<const uint32_t> wanted) {
+  blaming(*segment, [&] {
+    const uint64_t size = whole.section.bytes;
+    Buffer start = segment->read_part(whole.offset, std::min<uint64_t>(size, kDiskBlock));
+    const auto head = Decoder(start.view()).next<Section>();
+    uint64_t offset = kHeadBytes + head.bytes;
+    if (offset > size) throw CorruptData("a block is cut short");
+    if (offset > start.size()) start = segment->read_part(whole.offset, offset);
+    const ByteView directory = start.view().subspan(kHeadBytes, head.bytes);
+    head.verify(directory);
+    uint32_t least = 0;
+    for (const auto& [window, section] : decode<std::vector<DirectoryRow>>(directory)) {
+      if (window < least || window >= most_windows || offset + section.bytes > size)
+        throw CorruptData("a block has an impossible window");
+      if (std::ranges::binary_search(wanted, window)) {
+        windows.push_back(window);
+        extents.push_back({section, whole.offset + offset});
+      }
+      least = window + 1;
+      offset += section.bytes;
+    }
+  });
+}
+
+std::vector<Buffer> StoredBlock::read(size_t first, size_t end) const {
+  std::vector<Buffer> contents;
+  for (size_t from = first, to = first; from < end; from = to) {
+    while (++to < end && extents[to].offset <=
+                             extents[to - 1].offset + extents[to - 1].section.bytes + kDiskBlock) {
+    }
+    std::ranges::move(segment->read(std::span(extents).subspan(from, to - from)),
+                      std::back_inserter(contents));
+  }
+  for (size_t i = 0; convert && i < contents.size(); ++i)
+    contents[i] = convert(windows[first + i], contents[i].view());
+  return contents;
+}
+
+void BlockWriter::add(uint32_t window, uint32_t run, ByteView entry) {
+  if (entry.empty()) return;
+  auto& [bytes, next_run] = windows_[window];
+  QUORRA_CHECK(runs_ + run >= next_run);
+  const size_t before = bytes.size();
+  put_entry(runs_ + run - next_run, entry, bytes);
+  next_run = runs_ + run + 1;
+  bytes_ += bytes.size() - before;
+}
+
+void BlockWriter::add_block(const StoredBlock& block) {
+  const std::vector<Buffer> contents = block.read(0, block.windows.size());
+  blaming(*block.segment, [&] {
+    for (size_t i = 0; i < contents.size(); ++i) {
+      for_each_wet_run(contents[i].view(), block.runs,
+                       [&](uint32_t run, ByteView entry) { add(block.windows[i], run, entry); });
+    }
+  });
+  runs_ += block.runs;
+}
+
+void BlockWriter::finish(Bytes& out) {
+  std::vector<DirectoryRow> rows;
+  for (uint32_t window = 0; window < windows_.size(); ++window) {
+    const Bytes& bytes = windows_[window].bytes;
+    if (!bytes.empty()) rows.push_back({window, Section::of(bytes)});
+  }
+  const Bytes directory = encode(rows);
+  out.reserve(out.size() + kHeadBytes + directory.size() + bytes_ + 1);
+  put_bytes(encode(Section::of(directory)), out);
+  put_bytes(directory, out);
+  for (const DirectoryRow& row : rows)
+    put_bytes(std::exchange(windows_[row.window], {}).bytes, out);
+  runs_ = bytes_ = 0;
+}
+
+WindowScan::WindowScan(std::vector<StoredBlock> blocks, std::vector<uint32_t> windows,
+                       uint64_t batch_bytes)
+    : blocks_(std::move(blocks)),
+      windows_(std::move(windows)),
+      bytes_(windows_.size()),
+      batch_bytes_(batch_bytes) {
+  for (const StoredBlock& block : blocks_) {
+    for (size_t i = 0; i < block.windows.size(); ++i)
+      bytes_[place_of(block.windows[i])] += block.extents[i].section.bytes;
+  }
+}
+
+size_t WindowScan::place_of(uint32_t window) const {
+  return std::ranges::lower_bound(windows_, window) - windows_.begin();
+}
+
+void WindowScan::read_batch() {
+  size_t end = next_ + 1;
+  for (uint64_t bytes = bytes_[next_]; end < windows_.size(); ++end) {
+    bytes += bytes_[end];
+    if (bytes > batch_bytes_) break;
+  }
+  batch_start_ = next_;
+  pieces_.assign(end - next_, {});
+  for (const StoredBlock& block : blocks_) {
+    const auto& own = block.windows;
+    size_t i = std::ranges::lower_bound(own, windows_[next_]) - own.begin();
+    const size_t last = std::ranges::upper_bound(own, windows_[end - 1]) - own.begin();
+    for (Buffer& contents : block.read(i, last))
+      pieces_[place_of(own[i++]) - batch_start_].push_back({&block, std::move(contents)});
+  }
+}
+
+std::span<const WindowScan::Piece> WindowScan::next() {
+  QUORRA_CHECK(next_ < windows_.size());
+  if (next_ == batch_start_ + pieces_.size()) read_batch();
+  return pieces_[next_++ - batch_start_];
+}
+
+}  // namespace quorra::rank
