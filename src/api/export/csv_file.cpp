@@ -42,7 +42,7 @@ class CsvFile final : public MapFile {
                                             sets_ > 0 ? ",weights,withdrawn_runs" : ""));
     for (size_t set = 0; set < sets_ && contents.gauge_values; ++set)
       put(",run_weight" + labels_at(contents.weight_axes, set));
-    put("\n");
+    put(has_warnings_ ? ",warning\n" : "\n");
   }
 
   void write(const Block&, const Variable&, size_t, const std::byte*) override {
@@ -51,6 +51,7 @@ class CsvFile final : public MapFile {
 
   void write_gauge(const Block& block, const std::byte* values) override {
     const std::vector<double> numbers = as_doubles(block.field, values, block.runs * block.steps);
+    const std::string end = warning_cell(block.field) + "\n";
     for (size_t step = 0; step < block.steps; ++step) {
       const std::string start =
           start_of_row(block.field, block.first_cell, block.first_step + step);
@@ -63,7 +64,7 @@ class CsvFile final : public MapFile {
           rows += fmt::format(
               ",{}",
               contents_.run_weights[set * contents_.manifest.size() + block.first_run + run]);
-        rows += '\n';
+        rows += end;
       }
       put(rows);
     }
@@ -109,15 +110,24 @@ class CsvFile final : public MapFile {
     return cells;
   }
 
+  std::string caveats_of(const study::Field& field) const {
+    return study::caveats(contents_.layout, contents_.study.weights, {field.name});
+  }
+
+  // A table has nowhere else to say it, and its rows may be filtered.
+  std::string warning_cell(const study::Field& field) const {
+    return has_warnings_ ? "," + in_quotes(caveats_of(field)) : "";
+  }
+
   // The set that weights a row's percentiles, and how many runs they leave out.
   std::string end_of_row(const study::Field& field, size_t split, uint32_t scenario) const {
     const study::Study& study = contents_.study;
     const study::Weights& weights = study.weights;
-    if (weights.empty()) return "\n";
+    if (weights.empty()) return warning_cell(field) + "\n";
     const bool kept = std::ranges::find(study.fields, field.name, &study::Field::name)->keep_values;
     return fmt::format(
-        ",{},{}\n", weights.apply_to(field.name) ? weights.sets[split % weights.sets.size()] : "",
-        kept ? contents_.scenarios().runs_of(scenario, weights.withdrawn).size() : 0);
+        ",{},{}{}\n", weights.apply_to(field.name) ? weights.sets[split % weights.sets.size()] : "",
+        kept ? contents_.scenarios().runs_of(scenario, weights.withdrawn).size() : 0, warning_cell(field));
   }
 
   void put_bands(const study::FieldSpec& field, size_t gauge, size_t split) {
@@ -128,12 +138,13 @@ class CsvFile final : public MapFile {
     const size_t scenario =
         split * contents_.scenarios().count() / places_in(contents_.splits(field));
     const auto values = std::span(all).subspan(split * each, each);
+    const std::string end = end_of_row(field, split, scenario);
     std::string rows;
     for (size_t step = 0; step < field.steps; ++step) {
       rows += start_of_row(field, gauge, step) + scenario_cells_[scenario];
       for (size_t at = step * field.gauges.size() + gauge; at < values.size(); at += series)
         rows += "," + as_number(values[at], field);
-      rows += end_of_row(field, split, scenario);
+      rows += end;
     }
     put(rows);
   }
@@ -145,6 +156,8 @@ class CsvFile final : public MapFile {
   const Contents& contents_;
   const size_t sets_ = contents_.study.weights.empty() ? 0 : places_in(contents_.weight_axes);
   const std::vector<std::string> scenario_cells_ = describe_scenarios();
+  const bool has_warnings_ = std::ranges::any_of(
+      contents_.fields, [this](const study::Field& field) { return !caveats_of(field).empty(); });
   const Descriptor file_;
   uint64_t end_ = 0;
 };

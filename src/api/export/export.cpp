@@ -28,7 +28,7 @@ namespace fs = std::filesystem;
 
 // Raise it whenever the same study would be exported with other values, variables or labels. Every
 // older maps.nc is then out of date.
-constexpr std::string_view kContentsVersion = "v3-";
+constexpr std::string_view kContentsVersion = "v4-";
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
 // lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.

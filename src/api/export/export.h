@@ -71,7 +71,7 @@ struct Exported {
   size_t runs = 0;
   bool is_final = false;  // it has all of the study, and every run has ended
   uint64_t bytes = 0;
-  std::string warning;  // of failed runs, missing parameters, or cells that miss the stated error
+  std::string warning;  // the file's own
   Verdict verdict;
   std::string tolerance_verdict;  // empty if no field has a tolerance
   nlohmann::json accuracy;        // from /v1/accuracy

@@ -12,6 +12,7 @@
 #include "api/export/export.h"
 #include "estimator/questions.h"
 #include "estimator/weighting.h"
+#include "study/caveats.h"
 #include "study/mesh/mesh.h"
 #include "study/sampling/table.h"
 #include "study/study.h"
@@ -256,18 +257,24 @@ struct Contents {
   }
 };
 
-// For whoever has only the file. Empty if it lacks nothing, and no cell misses the stated error.
+// For whoever has only the file. Empty if its maps are all that they seem.
 inline std::string warning_about(const Contents& contents) {
-  std::string warning = contents.verdict.outside > 0 ? contents.verdict.text : "";
+  std::vector<std::string> names;
+  for (const study::FieldSpec& field : contents.fields) names.push_back(field.name);
+  std::vector<std::string> all = {contents.verdict.outside > 0 ? contents.verdict.text : "",
+                                  study::caveats(contents.layout, contents.study.weights, names)};
   if (contents.lacks_parameters) {
-    warning += warning.empty() ? "" : " ";
-    warning += "The runs' parameters are left out, since their design.table could not be found.";
+    all.emplace_back(
+        "The runs' parameters are left out, since their design.table could not be found.");
   }
-  if (contents.failed.empty()) return warning;
-  return fmt::format(
-      "{}{}{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases "
-      "the percentiles if failure depends on the parameters.",
-      warning, warning.empty() ? "" : " ", contents.failed.size(), contents.planned_runs);
+  if (!contents.failed.empty()) {
+    all.push_back(fmt::format(
+        "{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases "
+        "the percentiles if failure depends on the parameters.",
+        contents.failed.size(), contents.planned_runs));
+  }
+  std::erase(all, "");
+  return fmt::to_string(fmt::join(all, " "));
 }
 
 using Facts = std::vector<std::pair<std::string, std::string>>;

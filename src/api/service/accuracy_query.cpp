@@ -89,7 +89,7 @@ class AccuracyQuery final : public Query {
   }
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
-    report_ = snapshot.describe();
+    report_ = snapshot.describe(layout_);
     weights_statement_ = weights_statement(*snapshot.weights, layout_.fields);
     std::vector<wire::Read> parts;
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
@@ -117,6 +117,7 @@ class AccuracyQuery final : public Query {
 
   Buffer finish() override {
     report_.update({{"stride", stride_}, {"warnings", Json::array()}});
+    if (report_.contains("warning")) report_["warnings"].push_back(report_["warning"]);
     for (size_t field = 0; field < summaries_.size(); ++field) {
       const std::string& name = layout_.fields[field].name;
       if (layout_.fields[field].keep_values) leave_out_errors(summaries_[field]);

@@ -70,7 +70,7 @@ class ConvergenceQuery final : public Query {
 
   // Windows at the same scattered places in every epoch, each expected to hold one kept series.
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
-    answer_ = snapshot.describe();
+    answer_ = snapshot.describe(layout_, {layout_.fields[field_].name});
     scenario_.describe(snapshot, /*with_manifest=*/false, answer_);
     const auto runs = scenario_.runs_in(snapshot);
     withdrawn_ = withdrawn_places(*snapshot.weights, layout_.fields[field_], runs);

@@ -73,7 +73,7 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
     context.offload(call, [&context, call, with_manifest, snapshot = std::move(snapshot),
                            members = std::move(members)] {
       const Snapshot weighed = context.with_weights(snapshot, *call);
-      Json answer = weighed.describe();
+      Json answer = weighed.describe(context.study_info.layout);
       answer.update(members);
       answer["weighting"] = weighting_json(*weighed.weights, context.study_info.layout.fields);
       answer["basis"] = basis_of(*context.study_info.latest());

@@ -54,10 +54,12 @@ class GaugeQuery final : public Query {
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     snapshot_ = &snapshot;
-    answer_ = snapshot.describe();
+    answer_ = snapshot.describe(layout_, {layout_.fields[field_].name});
     values_.assign(cells_.size(), Series(steps_.count));
     scenario_.describe(snapshot, with_manifest_, answer_);
-    runs_ = scenario_.runs_in(snapshot).size();
+    const auto runs = scenario_.runs_in(snapshot);
+    runs_ = runs.size();
+    withdrawn_ = withdrawn_places(*snapshot.weights, layout_.fields[field_], runs);
     if (const std::optional<RunWeights> weights = choice_.at(snapshot, scenario_, answer_)) {
       std::vector<double> own;  // a state has only its own scenario's values
       for (size_t place = 0; place < snapshot.manifest.size(); ++place) {
@@ -98,6 +100,7 @@ class GaugeQuery final : public Query {
         if (with_values_) {
           Json& row = one["values"].emplace_back(Json::array());
           for (const double value : values) row.push_back(shown(value));
+          for (const uint32_t place : withdrawn_) row[place] = nullptr;
         }
         for (size_t i = 0; const double quantile : quantiles_of(values))
           one["quantiles"][i++].push_back(shown(quantile));
@@ -140,6 +143,7 @@ class GaugeQuery final : public Query {
   const bool with_manifest_;
   const Snapshot* snapshot_ = nullptr;
   size_t runs_ = 0;
+  std::vector<uint32_t> withdrawn_;  // places among those
   std::optional<Weighted> weighted_;
   std::vector<std::pair<size_t, uint32_t>> targets_;  // each part's gauge and first step
   std::vector<Series> values_;

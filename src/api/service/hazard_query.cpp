@@ -11,7 +11,8 @@ constexpr size_t kBytesPerRun = 200;
 class HazardQuery final : public Query {
  public:
   HazardQuery(const StudyInfo& study_info, const Call& call)
-      : index_(study_info.field_named(call.argument)),
+      : layout_(study_info.layout),
+        index_(study_info.field_named(call.argument)),
         field_(study_info.layout.fields[index_]),
         place_(study_info.layout.place_of(index_)),
         absence_(study_info.layout, field_),
@@ -29,7 +30,7 @@ class HazardQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     require_rates(snapshot, field_);
     snapshot_ = &snapshot;
-    answer_ = snapshot.describe();
+    answer_ = snapshot.describe(layout_, {field_.name});
     scenario_.describe(snapshot, with_manifest_, answer_);
     rates_ = choice_.at(snapshot, scenario_, answer_).value().counted;
     if (rates_.empty()) return {};
@@ -74,6 +75,7 @@ class HazardQuery final : public Query {
   }
 
  private:
+  const study::Layout& layout_;
   const uint32_t index_;
   const study::Field& field_;
   const study::Place& place_;

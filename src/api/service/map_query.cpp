@@ -78,7 +78,7 @@ class MapQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     const size_t steps = selection_.steps.size();
     snapshot_ = &snapshot;
-    header_ = snapshot.describe();
+    header_ = snapshot.describe(layout_, {layout_.fields[field_].name});
     header_.update(
         {{"field", layout_.fields[field_].name},
          {"dtype", estimator::name_of(layout_.fields[field_].precision)},

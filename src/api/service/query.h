@@ -5,7 +5,7 @@
 #include "api/service/call.h"
 #include "api/service/gatherer.h"
 #include "api/service/manifest.h"
-#include "study/weights.h"
+#include "study/caveats.h"
 
 namespace quorra::api {
 
@@ -28,6 +28,13 @@ struct Snapshot {
                     {"uncounted_runs", uncounted.all}};
     if (!weights->empty())
       members.update({{"weights_digest", weights->digest}, {"withdrawn", weights->withdrawn}});
+    return members;
+  }
+  // Those, and any `warning` about the fields of these names, or about all if none is given.
+  Json describe(const study::Layout& layout, const std::vector<std::string>& fields = {}) const {
+    Json members = describe();
+    if (std::string warning = study::caveats(layout, *weights, fields); !warning.empty())
+      members["warning"] = std::move(warning);
     return members;
   }
   // The text of an answer that has those members.

@@ -3,6 +3,7 @@
 #include "api/service/routes.h"
 #include "api/service/scenarios.h"
 #include "api/service/selection.h"
+#include "api/service/weights.h"
 #include "platform/http/framing.h"
 #include "study/dry_value.h"
 #include "study/kept_windows.h"
@@ -46,7 +47,7 @@ class ValuesQuery final : public Query {
     const Range runs = runs_in(snapshot);
     const size_t steps = selection_.steps.size();
     const auto ids = snapshot.manifest.subspan(runs.first, runs.count);
-    Json header = snapshot.describe();
+    Json header = snapshot.describe(layout_, {field_.name});
     header.update({{"field", field_.name},
                    {"dtype", estimator::name_of(field_.precision)},
                    {"run_ids", std::vector(ids.begin(), ids.end())},
@@ -56,6 +57,7 @@ class ValuesQuery final : public Query {
     const Bytes head = http::frame_header(header);
     body_ = Buffer::allocate(head.size() + runs.count * steps * cells_.count * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
+    withdrawn_ = withdrawn_places(*snapshot.weights, field_, ids);
 
     std::vector<wire::Read> parts;
     const study::Place& place = layout_.place_of(index_);
@@ -96,7 +98,14 @@ class ValuesQuery final : public Query {
     }
   }
 
-  Buffer finish() override { return body_; }
+  // Whatever a reader works out from the values must lack the runs that the maps lack.
+  Buffer finish() override {
+    const size_t run_bytes = selection_.steps.size() * cells_.count * width_;
+    for (const size_t run : withdrawn_) {
+      for (size_t at = 0; at < run_bytes; at += width_) put(NAN, values_ + run * run_bytes + at);
+    }
+    return body_;
+  }
 
  private:
   // Where a part's answer goes, among the runs and the cells that were asked for.
@@ -138,13 +147,16 @@ class ValuesQuery final : public Query {
     for (size_t i = 0; i < places.size(); ++i) {
       const uint64_t run = places[i] - gauge_.runs.first;
       if (places[i] < gauge_.runs.first || run >= gauge_.runs.count) continue;
-      const double wide = kept[0].values[i];
-      const auto narrow = static_cast<float>(wide);
       std::byte* to = values_ + (run * selection_.steps.size() + step_index) * width_;
-      width_ == sizeof wide ? std::memcpy(to, &wide, sizeof wide)
-                            : std::memcpy(to, &narrow, sizeof narrow);
+      put(kept[0].values[i], to);
       absence_.show({to, width_});
     }
+  }
+
+  void put(double wide, std::byte* to) const {
+    const auto narrow = static_cast<float>(wide);
+    width_ == sizeof wide ? std::memcpy(to, &wide, sizeof wide)
+                          : std::memcpy(to, &narrow, sizeof narrow);
   }
 
   Range runs_in(const Snapshot& snapshot) const {
@@ -165,6 +177,7 @@ class ValuesQuery final : public Query {
   Buffer body_;
   std::byte* values_ = nullptr;
   std::vector<Target> targets_;
+  std::vector<uint32_t> withdrawn_;  // places among the runs that were asked for
   struct {
     Range runs;
     std::vector<std::vector<uint32_t>> places;       // in the manifest, by scenario

@@ -407,8 +407,14 @@ class Checker:
     def cells(self, query):
         return np.arange(*map(int, query.get("cells", str(self.study["cells"])).split(":")))
 
+    def kept(self, field: str, head: dict[str, Any], values: Any) -> Any:
+        """The runs' values as they are given out, which is as NaN if they have left the field."""
+        gone = head.get("withdrawn", []) if self.study["fields"][field].get("keep_values") else []
+        return np.where(np.isin(self.manifest[: len(values)], gone)[:, None, None], np.nan, values)
+
     def check_values(self, field, query, head, array, runs, what):
-        same = np.array_equal(array, self.truth(field, runs, None, self.cells(query)))
+        wanted = self.kept(field, head, self.truth(field, runs, None, self.cells(query)))
+        same = np.array_equal(array, wanted, equal_nan=True)
         self.need(same, "D34 kept values", what)
 
     def check_gauges(self, field, query, head, array, runs, what):
@@ -420,11 +426,11 @@ class Checker:
         cells = [gauge["cell"] for gauge in head["gauges"]]
         self.need((cells, head["percentiles"]) == asked, "D11 answers are complete", what)
         values = self.truth(field, runs, None, np.array(cells, int))
-        listed = values[self.chosen(query, runs)]
+        listed = self.kept(field, head, values)[self.chosen(query, runs)]
         values, rates, _ = self.sample(field, query, head, values)
         rates = np.ones(len(values)) if rates is None else rates
         for index, gauge in enumerate(head["gauges"]):
-            same = np.array_equal(numbers(gauge["values"]).astype(kind), listed[:, :, index].T)
+            same = np.array_equal(numbers(gauge["values"]).astype(kind), listed[:, :, index].T, True)
             self.need(same, "D31 exact statistics", what)
             shown = numbers(gauge["quantiles"]).astype(kind)
             if not len(values):

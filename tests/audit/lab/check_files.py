@@ -83,7 +83,7 @@ def check_file(checker: Any, path: Any) -> None:
                     checker.check_exact(field, names, maps, sample[0], what)
             if spec.get("keep_values"):
                 checker.need(
-                    np.array_equal(read(f"{field}_values"), values),
+                    np.array_equal(read(f"{field}_values"), checker.kept(field, head, values), True),
                     "D34 kept values",
                     f"{field} in {path}",
                 )

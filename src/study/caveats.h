@@ -1,0 +1,17 @@
+// What makes a study's maps other than they seem, and so goes with every way of reading them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "study/layout.h"
+#include "study/weights.h"
+
+namespace quorra::study {
+
+// Whole sentences on one line, about the fields of these names, or about all if none is given.
+// Usually empty.
+std::string caveats(const Layout& layout, const Weights& weights,
+                    const std::vector<std::string>& fields = {});
+
+}  // namespace quorra::study
