@@ -52,7 +52,7 @@ def check_file(study: Study, file: Path) -> None:
             for index, suffix in enumerate(planes.values()):
                 if not np.array_equal(saved["depth" + suffix][:, step], maps[:, index, 0]):
                     raise WrongAnswer(f"depth{suffix} differs from the servers' at step {step}")
-        if saved.run.values.tolist() != header["manifest"]:
+        if saved.run.sortby(saved.run_order).values.tolist() != header["manifest"]:
             raise WrongAnswer("the file has another manifest")
 
 

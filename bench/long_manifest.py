@@ -78,10 +78,11 @@ def cost_of(study: Study, leader: psutil.Process, target: str, count: int) -> Fi
 def opening(study: Study) -> tuple[float, list[int]]:
     began = time.monotonic()
     with quorra.open(study.cluster.dir) as maps:
-        seconds, manifest = time.monotonic() - began, maps.run.values.tolist()
+        seconds = time.monotonic() - began
+        manifest = maps.run.sortby(maps.run_order).values.tolist()
         for place in 0, len(manifest) // 2, -1:
             listed = study.api.json(f"/v1/runs/{manifest[place]}")["parameters"]["inflow"]
-            if maps.parameter_inflow[place] != float(listed):
+            if maps.parameter_inflow.sel(run=manifest[place]) != float(listed):
                 raise WrongAnswer(f"Python has another inflow for run {manifest[place]}")
     return seconds, manifest
 

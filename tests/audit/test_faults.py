@@ -16,6 +16,7 @@ from audit.recorder.launcher import solver_command
 from audit.rig.faults import FAULTS, PEOPLES_FAULTS
 from audit.rig.layouts import LAYOUTS
 from audit.rig.rig import STUDY, why_not_isolated
+from support.studies import manifest_of
 from support.cluster import Cluster, merged, wait_until
 
 SEED = int(os.environ.get("QUORRA_AUDIT_SEED", 1))
@@ -156,7 +157,7 @@ def test_a_killed_launcher_neither_loses_nor_doubles_a_run(
     cluster.kill_everything()
     assert cluster.start_run().wait() == 0
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
-        exported = list(maps["run"].values)
+        exported = manifest_of(maps)
 
     cluster.up()
     finish = [sys.executable, "-m", "audit.record", "finish", "--records", str(records)]

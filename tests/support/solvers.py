@@ -7,6 +7,7 @@ from typing import Any, Callable, Sequence
 import numpy as np
 
 import quorra
+from support.studies import manifest_of
 from support.cluster import BUILD, TIMEOUT_S, ROOT, Argument, Cluster
 from support.reference import Array, reference_maps
 from support.viewer import Viewer
@@ -82,7 +83,7 @@ def assert_maps_hold_exactly(
 ) -> None:
     """Every map has the bits of the scalar estimator, fed these runs in the manifest's order."""
     maps = quorra.open(cluster.dir)
-    manifest = maps["run"].values.tolist()
+    manifest = manifest_of(maps)
     assert sorted(manifest) == sorted(runs)
     for field, spec in cluster.study["fields"].items():
         steps, cells = np.indices((1, *maps[field + "_max"].shape)[-2:])

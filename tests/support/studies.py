@@ -41,9 +41,14 @@ def play(cluster: Cluster, runs: Iterable[int], ensemble: Ensemble = ENSEMBLE) -
         subprocess.run(command, env=cluster.environment | where, check=True, timeout=TIMEOUT_S)
 
 
+def manifest_of(maps: xarray.Dataset) -> list[int]:
+    """Its runs, in the order in which they were counted."""
+    return maps["run"].values[np.argsort(maps["run_order"].values)].tolist()
+
+
 def check_maps(maps: xarray.Dataset, cluster: Cluster, planned_runs: int = 0) -> list[int]:
     """Compares every bit with the scalar estimator fed the manifest in order. Returns that."""
-    manifest = [int(run) for run in maps["run"].values]
+    manifest = manifest_of(maps)
     assert len(set(manifest)) == len(manifest)
     if not manifest:
         return manifest

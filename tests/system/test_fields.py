@@ -11,6 +11,7 @@ import pytest
 import xarray
 
 import quorra
+from support.studies import manifest_of
 from support import flood
 from support.cluster import Cluster, MakeCluster, merged, send_signal
 from support.reference import PERCENTILES, exact_quantiles, reference_maps
@@ -129,7 +130,7 @@ def test_runs_that_die_leave_no_trace_in_fields_of_other_sizes(make_cluster):
     cluster = make_cluster(synthetic_study(40, *dying, changes=changes))
     cluster.run()
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
-        runs = maps["run"].values
+        runs = manifest_of(maps)
         steps, cells = np.indices((ENSEMBLE.steps, ENSEMBLE.cells))
         peaks = ENSEMBLE.values(runs, cells, steps).max(1)
         np.testing.assert_array_equal(maps["peak"], reference_maps(peaks, cells[0], 0)[0])

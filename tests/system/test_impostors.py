@@ -119,7 +119,7 @@ def test_python_names_a_wrong_token_or_authority_and_does_not_say_that_the_study
 
 
 def test_python_takes_a_token_with_the_end_of_its_line(study: Cluster) -> None:
-    assert list(quorra.open(page_link(study), token=study.secret + "\r\n").run) == [3, 1]
+    assert list(quorra.open(page_link(study), token=study.secret + "\r\n").run) == [1, 3]
 
 
 def test_curl_can_tell_a_coordinator_from_a_stranger(study: Cluster, tmp_path: Path) -> None:

@@ -10,6 +10,7 @@ import pytest
 
 import quorra
 from quorra import _api, _manifests
+from support.studies import manifest_of
 from support.browser import Browser
 from support.cluster import MakeCluster
 from support.studies import play
@@ -93,7 +94,7 @@ def test_python_fetches_only_new_runs_unless_its_own_prove_wrong(
     def check_opens_with(runs: list[int]) -> None:
         inflows = [Viewer(cluster).json(f"/v1/runs/{run}")["parameters"]["inflow"] for run in runs]
         with quorra.open(cluster.dir).load() as maps:
-            assert (list(maps.run), list(maps.parameter_inflow)) == (runs, inflows)
+            assert (manifest_of(maps), list(maps.parameter_inflow.sel(run=runs))) == (runs, inflows)
 
     monkeypatch.setattr(_api.Api, "json", watched)
     play(cluster, [5, 2])

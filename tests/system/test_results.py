@@ -73,7 +73,7 @@ def test_python_netcdf_and_paraview_show_the_same_study(make_cluster: MakeCluste
     for name, variable in live.variables.items():
         assert variable.attrs.items() <= saved[name].attrs.items()
     assert (saved.attrs["epoch"], saved.speed.units) == (live.attrs["epoch"], "m s-1")
-    inflows = [Viewer(cluster).json(f"/v1/runs/{run}")["parameters"]["inflow"] for run in (8, 1, 4)]
+    inflows = [Viewer(cluster).json(f"/v1/runs/{run}")["parameters"]["inflow"] for run in (1, 4, 8)]
     assert list(saved.parameter_inflow) == inflows
     centres = np.stack([saved.cell_x, saved.cell_y, saved.cell_z], axis=1)
     assert list(centres[25 * 8 + 25 + 1]) == [11.5, 23, 34.5]

@@ -23,6 +23,7 @@ from stored.studies import (
     put_in_place,
     values,
 )
+from support.studies import manifest_of
 from support.cluster import ROOT, Cluster
 from support.given_values import send_runs
 from support.reference import estimator_of, exact_quantiles, reference_maps
@@ -61,7 +62,7 @@ def start(hosts: list[Cluster]) -> None:
 
 def served(cluster: Cluster) -> xarray.Dataset:
     cluster.quorra("export", cluster.home / "now.nc")
-    return xarray.load_dataset(cluster.home / "now.nc")
+    return xarray.load_dataset(cluster.home / "now.nc").sortby("run_order")
 
 
 def assert_same_variables(before: xarray.Dataset, after: xarray.Dataset) -> None:
@@ -70,7 +71,7 @@ def assert_same_variables(before: xarray.Dataset, after: xarray.Dataset) -> None
 
 
 def assert_right_percentiles(cluster: Cluster, maps: xarray.Dataset) -> None:
-    sent = values()[maps["run"].values].reshape(-1, STEPS * CELLS)
+    sent = values()[manifest_of(maps)].reshape(-1, STEPS * CELLS)
     estimate, lower, upper = (
         maps[name].transpose("percentile", "step", "cell").values.reshape(-1, STEPS * CELLS)
         for name in ("depth", "depth_lower", "depth_upper")

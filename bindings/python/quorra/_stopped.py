@@ -302,7 +302,8 @@ def read_saved(
     with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
         with _NETCDF, _open_maps(_Opener(file), drop_variables="cell") as saved:
             is_ours = saved.attrs.get("study_id") == identity["study_id"] and "basis" in saved.attrs
-            if is_ours and name in saved.variables:
+            # A file without run_order is an earlier release's, whose runs are in another order.
+            if is_ours and {name, "run_order"} <= saved.variables.keys():
                 if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
                     check_basis(name, basis, lambda: json.loads(saved.attrs["basis"]))
                     if _is_interval(name) and saved.uncounted_runs != identity["uncounted_runs"]:

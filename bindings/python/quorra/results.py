@@ -28,9 +28,9 @@ def open(
     """Opens a study at its newest epoch, and stays there. Only what is sliced is read.
 
     For each field, `depth`, `depth_lower`, `depth_upper` and `depth_rank_error` are (percentile,
-    step, cell), and `depth_min` and `depth_max` are (step, cell). `run` is the manifest, and
-    `attrs["epoch"]` the epoch. `failed_run` lists the runs that failed, and so are left out.
-    docs/guide/results.md has the rest.
+    step, cell), and `depth_min` and `depth_max` are (step, cell). `run` has the counted runs' ids,
+    ascending, and `attrs["epoch"]` is the epoch. `failed_run` lists the runs that failed, and so
+    are left out. docs/guide/results.md has the rest.
 
     `study` is the study's directory, or the link to its page, or a coordinator's URL with a
     `token`. The servers must then show that they know the token; or, which is safer if others

@@ -223,7 +223,7 @@ class BlockFetcher {
   }
 
   void store(const Block& block, ByteView values) {
-    if (block.runs > 0) return file_.write_kept(block, values.data());
+    if (block.runs > 0) return write_runs(contents_, block, values, file_, &MapFile::write_kept);
     const size_t layer_bytes =
         block.steps * block.cells * estimator::value_bytes(block.field.precision);
     for (const Variable& variable : kVariables) {

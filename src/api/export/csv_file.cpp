@@ -57,7 +57,7 @@ class CsvFile final : public MapFile {
           start_of_row(block.field, block.first_cell, block.first_step + step);
       std::string rows;
       for (size_t run = 0; run < block.runs; ++run) {
-        const RunId id = contents_.manifest[block.first_run + run];
+        const RunId id = contents_.runs.ids()[block.first_run + run];
         rows += fmt::format("{}{},{},{}", start, scenario_cells_[contents_.scenarios().of(id)], id,
                             as_number(numbers[run * block.steps + step], block.field));
         for (size_t set = 0; set < sets_; ++set)

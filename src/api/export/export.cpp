@@ -261,7 +261,7 @@ void fetch_weights(ApiClient& client, Contents& contents) {
     const std::vector<double> of_runs = answer.at("run_weight");
     if (of_runs.size() != contents.manifest.size())
       throw ApiError::bad_answer("/v1/weights", "it lacks runs");
-    std::ranges::copy(of_runs, std::back_inserter(contents.run_weights));
+    for (const uint32_t place : contents.runs.places()) contents.run_weights.push_back(of_runs[place]);
     if (weights.sets.empty()) continue;
     contents.counted_rates.push_back(answer.at("counted_rate"));
     contents.missing_rates.push_back(answer.at("missing_rate"));
@@ -293,6 +293,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   }
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
+  contents.runs = RunOrder(contents.manifest);
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
   make_room(arrays, format.has_maps() ? map_bytes(contents) : 0);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
@@ -301,7 +302,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   snapshot.at("failed").get_to(contents.failed);
   if (!contents.lacks_parameters) {
     const uint32_t planned = layout.estimator.planned_runs;
-    contents.parameters = parameters_of(contents.manifest, study, planned);
+    contents.parameters = parameters_of(contents.runs.ids(), study, planned);
     contents.failed_parameters = parameters_of(contents.failed, study, planned);
   }
   fetch_weights(client, contents);

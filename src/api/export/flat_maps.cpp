@@ -127,7 +127,7 @@ const study::FieldSpec& longest_field(const Contents& contents) {
 
 Facts facts_with_runs(const Contents& contents) {
   Facts facts = facts_about(contents);
-  facts.emplace_back("run", fmt::to_string(fmt::join(contents.manifest, " ")));
+  facts.emplace_back("run", fmt::to_string(fmt::join(contents.runs.ids(), " ")));
   if (!contents.failed.empty())
     facts.emplace_back("failed_run", fmt::to_string(fmt::join(contents.failed, " ")));
   return facts;

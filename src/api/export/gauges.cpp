@@ -82,7 +82,7 @@ void fetch_gauge_values(ApiClient& client, const Contents& contents, MapFile& fi
                                         {"run_ids", contents.manifest},
                                         {"dtype", estimator::name_of(field.precision)},
                                         {"shape", {runs, steps, 1}}});
-        file.write_gauge({field, step, steps, gauge, 1, 0, runs}, values.data());
+        write_runs(contents, {field, step, steps, gauge, 1, 0, runs}, values, file, &MapFile::write_gauge);
       }
     }
   }

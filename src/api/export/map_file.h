@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "api/export/export.h"
+#include "api/export/run_order.h"
 #include "estimator/questions.h"
 #include "estimator/weighting.h"
 #include "study/caveats.h"
@@ -157,9 +158,10 @@ struct Contents {
   std::vector<double> percentiles;
   std::vector<double> thresholds;  // of the fields that have none of their own
   Epoch epoch = 0;
-  std::vector<RunId> manifest;
+  std::vector<RunId> manifest;       // in the order of counting, as the servers give values
+  RunOrder runs;                     // the same, in the order of the file
   bool lacks_parameters = false;     // because this host's table is not that of the runs
-  study::ParameterTable parameters;  // with a row for each run in the manifest, in its order
+  study::ParameterTable parameters;  // with a row for each of those
   uint32_t planned_runs = 0;
   uint32_t uncounted_runs = 0;  // that confidence intervals allow for
   std::vector<uint32_t> uncounted_by_scenario;
@@ -174,7 +176,7 @@ struct Contents {
   bool gauge_values = false;           // whether it has each run's
   // Empty unless the study has weights, or has withdrawn runs. The last two need weights.
   std::vector<Axis> weight_axes;
-  std::vector<double> run_weights;                   // [place along those][run]
+  std::vector<double> run_weights;                   // [place along those][run's row]
   std::vector<double> counted_rates, missing_rates;  // [place along those]
   Verdict verdict;
   std::string sensitivity_warning;  // of all the fields
@@ -343,7 +345,8 @@ struct Block {
   size_t steps = 0;
   size_t first_cell = 0;
   size_t cells = 0;
-  // If there are any, the block is of these runs' kept values, and not of the maps.
+  // If there are any, the block is of these runs' kept values, and not of the maps. They are
+  // places in the manifest while it is fetched, and rows of the file when it is written.
   size_t first_run = 0;
   size_t runs = 0;
   size_t split = 0;        // of the maps: see Contents::splits()
@@ -367,6 +370,18 @@ class MapFile {
   // The contents' verdict need not be known before this.
   virtual void close() = 0;
 };
+
+// Writes a fetched block of the runs' values, by MapFile::write_kept or MapFile::write_gauge.
+inline void write_runs(const Contents& contents, const Block& fetched, ByteView values,
+                       MapFile& file, decltype(&MapFile::write_kept) write) {
+  Block block = fetched;
+  contents.runs.write_in_rows(fetched.first_run, fetched.runs, values,
+                              [&](size_t first_row, size_t rows, const std::byte* stretch) {
+                                block.first_run = first_row;
+                                block.runs = rows;
+                                (file.*write)(block, stretch);
+                              });
+}
 
 // The contents outlive the file.
 std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);

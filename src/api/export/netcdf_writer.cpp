@@ -137,7 +137,9 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
   const size_t percentiles = contents.percentiles.size();
   fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
        [&](size_t i) { return contents.percentiles[i]; });
-  put_runs("", "run id, in commit order", "run", contents.manifest, contents.parameters);
+  put_runs("", "run id", "run", contents.runs.ids(), contents.parameters);
+  fill(define("run_order", NC_INT64, {"run"}, "place of each run in the order of counting"),
+       contents.manifest.size(), [&](size_t row) { return contents.runs.places()[row]; });
   put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
            contents.failed, contents.failed_parameters);
   if (contents.scenarios().count() > 1) put_scenarios(contents);
@@ -147,7 +149,7 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
 void NetcdfWriter::put_scenarios(const Contents& contents) {
   std::vector<const char*> names, of_runs;
   for (const std::string& name : contents.scenarios().names) names.push_back(name.c_str());
-  for (const RunId run : contents.manifest) of_runs.push_back(names[contents.scenarios().of(run)]);
+  for (const RunId run : contents.runs.ids()) of_runs.push_back(names[contents.scenarios().of(run)]);
   check(nc_put_var_string(id_, define_axis("scenario", names.size(), NC_STRING, "scenario"),
                           names.data()));
   const int variable = define("run_scenario", NC_STRING, {"run"}, "scenario of each run");

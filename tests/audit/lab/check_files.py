@@ -50,15 +50,15 @@ def check_file(checker: Any, path: Any) -> None:
     with netCDF4.Dataset(path) as file:
         file.set_auto_mask(False)
         runs = len(checker.manifest) if path == checker.file else len(file["run"])
-        checker.need(
-            list(file["run"][:]) == checker.manifest[:runs], "D58 files", f"the runs of {path}"
-        )
+        ids, as_counted = file["run"][:], np.argsort(file["run_order"][:])
+        in_order = list(ids[as_counted]) == checker.manifest[:runs] and list(ids) == sorted(ids)
+        checker.need(in_order, "D58 files", f"the runs of {path}")
         if path == checker.file and checker.study.get("error"):
             _check_report(checker, file)
         owed = int(Path(path).stem.partition("-after-")[2] or 0)
         checker.need(runs >= owed, "D8 never stale", path)
         given = [checker.inflows[run // checker.scenarios] for run in checker.manifest[:runs]]
-        checker.need(list(file["parameter_inflow"][:]) == given, "D72 the ledger's table", path)
+        checker.need(list(file["parameter_inflow"][:][as_counted]) == given, "D72 the ledger's table", path)
         cells = np.arange(0, checker.study["cells"], checker.study["cells"] // 1000 + 1)
         for field, spec in checker.study["fields"].items():
             values = checker.truth(field, runs, None, cells)
@@ -83,7 +83,7 @@ def check_file(checker: Any, path: Any) -> None:
                     checker.check_exact(field, names, maps, sample[0], what)
             if spec.get("keep_values"):
                 checker.need(
-                    np.array_equal(read(f"{field}_values"), checker.kept(field, head, values), True),
+                    np.array_equal(read(f"{field}_values")[as_counted], checker.kept(field, head, values), True),
                     "D34 kept values",
                     f"{field} in {path}",
                 )

@@ -12,6 +12,7 @@ from typing import Iterator
 import numpy as np
 import xarray
 
+from support.studies import manifest_of
 from audit.recorder.values import digest
 from audit.recorder.viewer import some_cells
 from audit.rig.rig import Rig
@@ -21,7 +22,7 @@ PLANES = ("", "_lower", "_upper", "_rank_error")
 
 def record(rig: Rig, file: Path, asked: float, heard: float) -> None:
     with xarray.open_dataset(file, decode_timedelta=False) as maps:
-        manifest = [int(run) for run in maps["run"].values]
+        manifest = manifest_of(maps)
         header = {"epoch": int(maps.attrs["epoch"]), "runs": len(manifest), "url": "an export"}
         header |= {"manifest": digest(manifest), "asked": asked, "at": heard, "pinned": None}
         fields = rig.clients.study["fields"]
