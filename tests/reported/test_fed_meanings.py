@@ -102,7 +102,7 @@ def test_a_good_end_is_needed_where_no_count_of_steps_shows_it(
 def test_the_feed_computes_nothing_from_a_dry_mark(study: Study) -> None:
     arrays: Any = {"u": ("time cell", [[3.0, -9999]], {}), "v": ("time cell", [[4.0, -9999]], {})}
     file = write_netcdf(study.made("out.nc"), arrays)
-    assert study.feed(f"{SMALL}[fields.q]\nmissing = -9999\n", [file], "q=out.nc:|u,v|"), study.said
+    assert study.feed(f"{SMALL}[fields.q]\nlow_is_worse = false\nmissing = -9999\n", [file], "q=out.nc:|u,v|"), study.said
     assert study.read("q_max").ravel().tolist() == [5, -9999]
 
 
@@ -116,7 +116,7 @@ def test_dry_ground_falls_in_no_class_by_default(study: Study) -> None:
     }
     made = "".join(f'z{at}.expression = "{text}"\n' for at, text in enumerate(wanted))
     sends = "for name in 'hv': run.send(name, 0, [1, np.nan])"
-    solve(study, f"h.missing = -9999\nv.missing = -9999\n{made}", sends)
+    solve(study, f"h.missing = -9999\nv.missing = -9999\nv.low_is_worse = false\n{made}", sends)
     found = {text: study.read(f"z{at}_max").ravel().tolist() for at, text in enumerate(wanted)}
     assert found == wanted
 
@@ -144,7 +144,7 @@ def test_an_array_that_has_the_mark_dries_no_wet_cell(
 ) -> None:
     arrays: Any = {"a": ("time cell", [[2.0, 2]], {}), "b": ("time cell", [[0.0, mark]], {})}
     file = write_netcdf(study.made("out.nc"), arrays)
-    text = f"{SMALL}[fields.q]\nmissing = {mark}\n"
+    text = f"{SMALL}[fields.q]\nlow_is_worse = false\nmissing = {mark}\n"
     assert study.feed(text, [file], f"q=out.nc:={source}"), study.said
     assert study.read("q_max").ravel().tolist() == [2, wanted]
 

@@ -12,5 +12,7 @@ void read_fields(TomlTable& top, Study& study);
 
 // Whether its maps depend on its being an arrival or a duration, and its name says neither.
 bool is_a_doubtful_time(const FieldSpec& field, const Study& study);
+// Whether only low_is_worse could show where dry ground ranks among the values of that source.
+bool has_a_doubtful_mark(uint32_t index, const Study& study);
 
 }  // namespace quorra::study

@@ -18,7 +18,7 @@ Study parse_study(const std::string& text, const std::string& file,
                   const Locator& locate = locate_by_meshes());
 Study read_study(const std::filesystem::path& file, const Locator& locate = locate_by_meshes());
 // Also refuses what a study that has begun may keep: percentiles that look like fractions,
-// and parameters that look like thousands.
+// parameters that look like thousands, and a dry mark whose place nothing shows.
 Study read_new_study(const std::filesystem::path& file);
 // The study as it was last started in this directory.
 Study read_study(const StudyDirectory& directory);
