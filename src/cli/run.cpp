@@ -111,7 +111,7 @@ bool has_grown(const study::StudyDirectory& directory) {
 int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kRun);
-  fmt::print(stderr, "{}", study::warnings_about(started.study()));
+  fmt::print(stderr, "{}", study::warnings_about(started.study(), started.directory().layout()));
   std::optional<launcher::Ending> ending;
   bool kept = true;
   if (started.wait_until_ready(std::chrono::seconds(options.timeout_s))) {

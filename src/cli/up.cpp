@@ -25,7 +25,7 @@ int up(const StartOptions& options, bool no_wait) {
   }
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kUp);
-  fmt::print(stderr, "{}", study::warnings_about(started.study()));
+  fmt::print(stderr, "{}", study::warnings_about(started.study(), started.directory().layout()));
   const std::string path = started.directory().path();
   const auto in_charge = take_charge_of_results(started.directory());
   // Servers that are ready need no waiting for, and accept the edit as soon as this returns.

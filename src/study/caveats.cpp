@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace quorra::study {
 namespace {
 
@@ -20,6 +22,50 @@ std::string about_withdrawn_runs(const std::vector<const Field*>& fields, const 
       runs.size() > kMostListed ? fmt::format(" and {} more", runs.size() - kMostListed) : "");
 }
 
+// The source's name, and those of all that is made from it, however indirectly.
+std::set<std::string> made_from(const Source& source, const Layout& layout) {
+  std::set<std::string> names = {source.name};
+  const auto is_made = [&](const std::string& name) { return names.contains(name); };
+  for (size_t known = 0; std::exchange(known, names.size()) < names.size();) {
+    for (const Source& other : layout.sources) {
+      const std::optional<Formula>& formula = other.rule.formula;
+      if (formula && std::ranges::any_of(formula->names, is_made)) names.insert(other.name);
+    }
+    for (const Field& field : layout.fields) {
+      const std::optional<Derivation>& how = field.derived;
+      if (!how) continue;
+      const uint32_t compared = how->kind == Derivation::Kind::kAtPeak ? how->peak_of : how->source;
+      if (is_made(layout.sources[how->source].name) || is_made(layout.sources[compared].name))
+        names.insert(field.name);
+    }
+  }
+  return names;
+}
+
+// A summary cannot be ranked again, and a change midway would mix two orders. So a study from
+// before Layout::dry_ends keeps its rule.
+std::string about_dry_marks(const std::vector<const Field*>& fields, const Layout& layout) {
+  std::vector<std::string> marks;
+  std::set<std::string> names;
+  for (const Source& source : layout.sources) {
+    if (!layout.dry_ends.empty() || source.missing.value_or(0) == 0) continue;
+    const std::set<std::string> made = made_from(source, layout);
+    bool matters = false;
+    for (const Field* field : fields) {
+      if (!made.contains(field->name)) continue;
+      matters = true;
+      names.insert(field->name);
+    }
+    if (matters)
+      marks.push_back(fmt::format("missing = {:g} in {}", source.missing.value_or(0), source.name));
+  }
+  if (marks.empty()) return "";
+  return fmt::format(
+      "An earlier release began this study, so a dry mark ({}) counts as a number. The maps of {} "
+      "may be wrong wherever a run was dry. Only a new study mends them.",
+      fmt::join(marks, ", "), fmt::join(names, ", "));
+}
+
 }  // namespace
 
 std::string caveats(const Layout& layout, const Weights& weights,
@@ -28,7 +74,7 @@ std::string caveats(const Layout& layout, const Weights& weights,
   for (const Field& field : layout.fields) {
     if (fields.empty() || std::ranges::count(fields, field.name)) chosen.push_back(&field);
   }
-  std::vector<std::string> all = {about_withdrawn_runs(chosen, weights)};
+  std::vector<std::string> all = {about_withdrawn_runs(chosen, weights), about_dry_marks(chosen, layout)};
   std::erase(all, "");
   return fmt::to_string(fmt::join(all, " "));
 }

@@ -1,14 +1,16 @@
 """A dry mark never ranks by a guess."""
 
 import subprocess
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 
 import quorra
-from support.cluster import QUORRA, MakeCluster
-from support.given_values import ONE_RANK
+from stored import marked
+from support.cluster import QUORRA, ROOT, Cluster, MakeCluster
+from support.given_values import ONE_RANK, saved
 
 STUDY = {"cells": 1, "steps": 1, "percentiles": [50], "runs": {"count": 3}} | ONE_RANK
 PEAK = {"derive": "peak", "from": "x"}
@@ -53,3 +55,21 @@ def test_only_such_a_mark_is_asked_about(
     cluster = make_cluster(STUDY | {"fields": fields})
     plan = subprocess.run([QUORRA, "plan", cluster.study_file], capture_output=True, text=True)
     assert (bool(plan.returncode), "low_is_worse" in plan.stderr) == (is_asked, is_asked)
+
+
+@pytest.mark.parametrize("stored_as", [10, 11])
+def test_a_stored_study_says_so_if_its_mark_counts_as_a_number(tmp_path: Path, stored_as: int) -> None:
+    """In format 10, `flooded` counts the dry cell too, and `twice` is 19998 there."""
+    archive = ROOT / f"tests/stored/marked-{stored_as}.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)
+    with Cluster(tmp_path, marked.STUDY) as cluster:
+        cluster.environment["QUORRA_ORIGINAL"] = str(cluster.dir)
+        said = [cluster.quorra("up", cluster.study_file).stderr]
+        marked.send(cluster, 1)
+        said.append(quorra.open(cluster.dir).attrs.get("warning", ""))
+        (cluster.dir / "report.txt").write_text("1 of 2 runs counted, as `quorra run` left it")
+        cluster.quorra("export")
+        said.append(saved(cluster).attrs.get("warning", ""))
+        said.append((cluster.dir / "report.txt").read_text())
+    words = "(missing = 9999 in depth) counts as a number. The maps of depth, flooded, twice "
+    assert [words in " ".join(one.split()) for one in said] == [stored_as == 10] * 4, said

@@ -29,5 +29,7 @@ uint32_t fewest_replicas(const ServerSpec& server);
 
 // Lines about what is allowed, but is probably a mistake. Usually empty.
 std::string warnings_about(const Study& study);
+// Those, and what is wrong with the maps of a study that has begun with this layout.
+std::string warnings_about(const Study& study, const Layout& layout);
 
 }  // namespace quorra::study
