@@ -115,6 +115,18 @@ def test_qgis_reads_a_patch_as_ugrid(cluster: Cluster) -> None:
     np.testing.assert_array_equal(seen["groups"]["p_p95"]["values"], quorra.open(cluster.dir).p[3])
 
 
+def test_qgis_takes_no_map_for_half_of_a_vector(make_cluster: MakeCluster) -> None:
+    names = ["direction", "wave_from_direction", "speed_magnitude", "u_x_", "u_y_"]
+    study = {"cells": 3, "steps": 1, "mesh": {"file": "wall.vtu"}, "percentiles": [50]}
+    cluster = make_cluster(study | {"fields": {name: {} for name in names}})
+    meshio.Mesh(WALL_POINTS, WALL_FACES).write(cluster.home / "wall.vtu")
+    with quorra.attach(np.arange(3), dir=cluster.up().dir, run=0) as run:
+        for value, name in enumerate(names):
+            run.send(name, 0, np.full(3, float(value)))
+    groups = in_qgis(export(cluster, "flow.nc", "--gis"))["groups"]
+    assert [groups[f"{name}_p50"]["values"] for name in names] == [[[i] * 3] for i in range(5)]
+
+
 def test_meshio_reads_xdmf(cluster: Cluster) -> None:
     maps = quorra.open(cluster.dir)
     with meshio.xdmf.TimeSeriesReader(export(cluster, "series.xdmf")) as reader:

@@ -202,13 +202,15 @@ class GisFile final : public NetcdfWriter {
     }
   }
 
-  // MDAL shows the long name, and merges the variables that share one.
+  // MDAL shows the long name, and merges the variables that share one. On a mesh, it also takes one
+  // with certain words, such as "direction", for half of a vector, and then reads none of the file.
+  // Without a long name, it shows the variable's own, and reads nothing into it.
   void define_map(const FlatMap& map) {
     std::vector<std::string> dimensions = dimensions_;
     if (map.field.steps > 1) dimensions.insert(dimensions.begin(), "time");
     const nc_type type = type_of(map.field);
     const int variable = maps_[map.name] =
-        define(map.name, type, dimensions, map.name, map.variable.units(map.field));
+        define(map.name, type, dimensions, raster_ ? map.name : "", map.variable.units(map.field));
     const double no_data = NAN;
     check(nc_def_var_chunking(id(), variable, NC_CONTIGUOUS, nullptr));
     check(nc_put_att_double(id(), variable, "_FillValue", type, 1, &no_data));
