@@ -37,10 +37,10 @@ std::string error_statement(const Layout& layout, uint32_t counted) {
       fmt::join(errors, ", "), runs, fmt::join(places, ", "));
   estimator::EstimatorSpec fewest_markers = spec;  // a field need not have the study's thresholds
   fewest_markers.thresholds.clear();
-  if (!estimator::keeps_every_value(fewest_markers)) return text;
+  if (runs > stated.run_counts.back() || !estimator::keeps_every_value(fewest_markers)) return text;
   return text + fmt::format(
                     " Up to {} runs every percentile of every cell and step is exact, but for that "
-                    "rounding. A study this small keeps its values, since that costs little.",
+                    "rounding, since so few values cost little to hold. If the study is extended beyond that, only the error above holds.",
                     stated.run_counts.back());
 }
 

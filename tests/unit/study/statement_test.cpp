@@ -20,5 +20,14 @@ TEST(Statement, CallsAStudyExactOnlyIfAFieldWithoutThresholdsIsToo) {
   }
 }
 
+TEST(Statement, DoesNotCallAPilotExactOnceItHasBeenExtended) {
+  estimator::EstimatorSpec pilot{.planned_runs = 50};
+  estimator::state_error(pilot, 2);
+  EXPECT_THAT(error_statement({.estimator = pilot}, 50), testing::HasSubstr("is exact"));
+  EXPECT_THAT(error_statement({.estimator = pilot}, 50), testing::HasSubstr("extended beyond"));
+  EXPECT_THAT(error_statement({.estimator = pilot}, 160),
+              testing::Not(testing::HasSubstr("is exact")));
+}
+
 }  // namespace
 }  // namespace quorra::study
