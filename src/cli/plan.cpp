@@ -7,7 +7,6 @@
 
 #include "cli/command.h"
 #include "cli/report/table.h"
-#include "estimator/confidence.h"
 #include "launcher/templates.h"
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
@@ -15,6 +14,7 @@
 #include "study/kept_values.h"
 #include "study/sizing/forecast.h"
 #include "study/sizing/memory.h"
+#include "study/sizing/sampling_error.h"
 
 namespace quorra::cli {
 namespace {
@@ -41,6 +41,24 @@ std::string why_not_here(const study::Study& study, const study::Needs& needs,
     return error.what();
   }
   return "";
+}
+
+// Each interval's ends are percentiles of the runs, or null if there is no limit.
+json sampling_errors_of(const study::Study& study) {
+  json all = json::array();
+  for (const study::SamplingError& error : study::forecast_sampling_errors(study)) {
+    const auto percentile_of = [&](uint32_t rank) {
+      return rank > 0 ? json(100.0 * rank / error.runs) : json();
+    };
+    json intervals = json::array();
+    for (const auto& [lower, upper] : error.ranks)
+      intervals.push_back(json::array({percentile_of(lower), percentile_of(upper)}));
+    all.push_back({{"weights", error.weights},
+                   {"scenario", error.scenario},
+                   {"equal_runs", error.runs},
+                   {"confidence", intervals}});
+  }
+  return all;
 }
 
 json plan_of(const study::Study& study, const Options& options) {
@@ -78,18 +96,15 @@ json plan_of(const study::Study& study, const Options& options) {
   const uint32_t but_one = study::left_by_a_rank(ranks);
   const std::vector<uint32_t> flows = study::flows_of_run(layout, solver_ranks);
   const uint32_t draws = layout.scenarios.draws(study.runs.count);
+  const json sampling = sampling_errors_of(study);
+  const json& widest = *std::min_element(sampling.begin(), sampling.end(), [](const json& one, const json& other) { return one["equal_runs"] < other["equal_runs"]; });
   json errors = json::array();
   for (const estimator::PercentileAccuracy& one :
        study::forecast_accuracy(layout.estimator, draws)) {
     const bool guaranteed = layout.estimator.kind != estimator::EstimatorKind::kCompact;
-    const auto ranks =
-        estimator::confidence_ranks(one.percentile, draws, 0, study::runs_per_draw(study.design));
-    const auto percentile_of = [&](uint32_t rank) {
-      return rank > 0 ? json(100.0 * rank / draws) : json();
-    };
     errors.push_back(
         {{"percentile", one.percentile},
-         {"confidence", json::array({percentile_of(ranks.lower), percentile_of(ranks.upper)})},
+         {"confidence", widest["confidence"].at(errors.size())},
          {"typical", one.measured.mean()},
          {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
   }
@@ -119,6 +134,7 @@ json plan_of(const study::Study& study, const Options& options) {
           {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
+          {"sampling_errors", sampling},
           {"stated_error", study::error_statement(layout)},
           {"kept_values", study::kept_values_statement(study, layout)},
           {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
@@ -127,20 +143,28 @@ json plan_of(const study::Study& study, const Options& options) {
           {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
 }
 
-void print_sampling_error(const study::Study& study, const json& plan) {
+void print_sampling_error(const study::Study& study, const json& error) {
   // Rounded outwards: `way` is -1 for a lower end.
   const auto limit = [](const json& percentile, double way) -> std::string {
     if (percentile.is_null()) return "no limit";
     return fmt::format("p{:g}", way * std::ceil(way * 100 * percentile.get<double>() - 1e-9) / 100);
   };
   Table limits = {{"percentile", "from", "to"}};
-  for (const json& one : plan["errors"]) {
-    limits.push_back({shown(one["percentile"]), limit(one["confidence"][0], -1),
-                      limit(one["confidence"][1], 1)});
+  for (size_t i = 0; const json& ends : error["confidence"]) {
+    limits.push_back(
+        {shown(study.estimator.percentiles[i++]), limit(ends[0], -1), limit(ends[1], 1)});
   }
-  fmt::print(
-      "Sampling error: where among the {} runs the true percentile lies, with 95% confidence\n{}\n",
-      study.design.scenarios.draws(study.runs.count), aligned(limits, "  "));
+  const std::string weights = error["weights"], scenario = error["scenario"];
+  const uint32_t runs = error["equal_runs"];
+  if (weights.empty()) {
+    fmt::print("Sampling error{}: where among the {} runs the true percentile lies, with 95% confidence\n",
+               study.weights.sets.empty() ? "" : " of the unweighted fields", runs);
+  } else {
+    fmt::print("Sampling error with the weights {}{}, which are worth {} equal run{}:\n"
+               "where in the counted weight the true percentile lies, with about 95% confidence\n",
+               weights, scenario.empty() ? "" : " in " + scenario, runs, runs == 1 ? "" : "s");
+  }
+  fmt::print("{}\n", aligned(limits, "  "));
 }
 
 void print_plan(const study::Study& study, const Options& options, const json& plan) {
@@ -204,7 +228,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                  each_and_all("  memory that keeps full speed", "rank_full_speed_memory_bytes"),
                  each_and_all("  disk, with replicas", "rank_retry_disk_bytes")}));
   }
-  print_sampling_error(study, plan);
+  for (const json& error : plan["sampling_errors"]) print_sampling_error(study, error);
   if (plan["rank_moments_bytes"] > 0) {
     fmt::print("{}", paragraph(fmt::format(
                          "Moments and sensitivity take {} of each rank's state, and add {} to each "

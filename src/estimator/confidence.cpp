@@ -26,4 +26,11 @@ ConfidenceRanks confidence_ranks(double percentile, uint32_t counted, uint32_t u
   return {lower - std::min(lower, uncounted), upper <= counted ? upper : 0};
 }
 
+// The slack is for the rounding of equal weights.
+EqualRuns equal_runs(double counted_weight, double heaviest, double missing) {
+  if (counted_weight == 0) return {};
+  const double runs = std::floor(counted_weight / heaviest + 1e-6);
+  return {uint32_t(runs), uint32_t(std::min(std::ceil(runs * missing / counted_weight), 1e9))};
+}
+
 }  // namespace quorra::estimator

@@ -24,6 +24,14 @@ struct ConfidenceRanks {
 ConfidenceRanks confidence_ranks(double percentile, uint32_t counted, uint32_t uncounted,
                                  uint32_t runs_per_draw = 1);
 
+// How many equal runs are at least as good as some weighted ones, wherever in a cell's order the
+// heaviest fall; and how many the `missing` weight is worth, at that rate.
+struct EqualRuns {
+  uint32_t counted = 0;
+  uint32_t uncounted = 0;
+};
+EqualRuns equal_runs(double counted_weight, double heaviest, double missing);
+
 // A percentile whose target_rank() is `rank`.
 constexpr double percentile_at(uint32_t rank, uint32_t runs) { return 100 * (rank - 0.5) / runs; }
 

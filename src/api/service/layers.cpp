@@ -9,14 +9,12 @@ using Kind = estimator::Statistic::Kind;
 
 namespace {
 
-// How many equal runs are at least as good as the counted ones, wherever in a cell's order the
-// heaviest fall; and the uncounted, at that rate. The slack is for the rounding of equal weights.
 std::pair<uint32_t, uint32_t> effective_runs(const RunWeights& weights, uint32_t uncounted) {
   const double counted = weights.counted_rate();
   if (counted == 0) return {0, 0};
-  const double runs = std::floor(counted / std::ranges::max(weights.counted) + 1e-6);
-  const double missing = std::min(std::ceil(runs * weights.missing_rate() / counted), 1e9);
-  return {uint32_t(runs), uint32_t(missing) + (weights.set ? 0 : uncounted)};
+  const estimator::EqualRuns runs =
+      estimator::equal_runs(counted, std::ranges::max(weights.counted), weights.missing_rate());
+  return {runs.counted, runs.uncounted + (weights.set ? 0 : uncounted)};
 }
 
 }  // namespace
