@@ -12,7 +12,9 @@ import quorra
 
 maps = quorra.open(sys.argv[1])
 peak = maps.peak_values.sel(cell=int(sys.argv[2])).dropna("run")  # a withdrawn run has NaN
-inflow, roughness = maps.parameter_inflow.sel(run=peak.run), maps.parameter_roughness.sel(run=peak.run)
+inflow, roughness = maps.parameter_inflow.sel(run=peak.run), maps.parameter_roughness.sel(
+    run=peak.run
+)
 
 print(f"exact p95: {np.quantile(peak, 0.95, method='inverted_cdf'):.3f} m")
 print(f"median if the inflow is over 500 m3/s: {float(peak[inflow > 500].median()):.3f} m")

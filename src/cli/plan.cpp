@@ -97,16 +97,17 @@ json plan_of(const study::Study& study, const Options& options) {
   const std::vector<uint32_t> flows = study::flows_of_run(layout, solver_ranks);
   const uint32_t draws = layout.scenarios.draws(study.runs.count);
   const json sampling = sampling_errors_of(study);
-  const json& widest = *std::min_element(sampling.begin(), sampling.end(), [](const json& one, const json& other) { return one["equal_runs"] < other["equal_runs"]; });
+  const json& widest = *std::min_element(
+      sampling.begin(), sampling.end(),
+      [](const json& one, const json& other) { return one["equal_runs"] < other["equal_runs"]; });
   json errors = json::array();
   for (const estimator::PercentileAccuracy& one :
        study::forecast_accuracy(layout.estimator, draws)) {
     const bool guaranteed = layout.estimator.kind != estimator::EstimatorKind::kCompact;
-    errors.push_back(
-        {{"percentile", one.percentile},
-         {"confidence", widest["confidence"].at(errors.size())},
-         {"typical", one.measured.mean()},
-         {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
+    errors.push_back({{"percentile", one.percentile},
+                      {"confidence", widest["confidence"].at(errors.size())},
+                      {"typical", one.measured.mean()},
+                      {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
   }
   return {{"run_bytes", needs.run},
           {"shards", layout.shards()},
@@ -157,12 +158,14 @@ void print_sampling_error(const study::Study& study, const json& error) {
   const std::string weights = error["weights"], scenario = error["scenario"];
   const uint32_t runs = error["equal_runs"];
   if (weights.empty()) {
-    fmt::print("Sampling error{}: where among the {} runs the true percentile lies, with 95% confidence\n",
-               study.weights.sets.empty() ? "" : " of the unweighted fields", runs);
+    fmt::print(
+        "Sampling error{}: where among the {} runs the true percentile lies, with 95% confidence\n",
+        study.weights.sets.empty() ? "" : " of the unweighted fields", runs);
   } else {
-    fmt::print("Sampling error with the weights {}{}, which are worth {} equal run{}:\n"
-               "where in the counted weight the true percentile lies, with about 95% confidence\n",
-               weights, scenario.empty() ? "" : " in " + scenario, runs, runs == 1 ? "" : "s");
+    fmt::print(
+        "Sampling error with the weights {}{}, which are worth {} equal run{}:\n"
+        "where in the counted weight the true percentile lies, with about 95% confidence\n",
+        weights, scenario.empty() ? "" : " in " + scenario, runs, runs == 1 ? "" : "s");
   }
   fmt::print("{}\n", aligned(limits, "  "));
 }

@@ -74,7 +74,8 @@ std::string caveats(const Layout& layout, const Weights& weights,
   for (const Field& field : layout.fields) {
     if (fields.empty() || std::ranges::count(fields, field.name)) chosen.push_back(&field);
   }
-  std::vector<std::string> all = {about_withdrawn_runs(chosen, weights), about_dry_marks(chosen, layout)};
+  std::vector<std::string> all = {about_withdrawn_runs(chosen, weights),
+                                  about_dry_marks(chosen, layout)};
   std::erase(all, "");
   return fmt::to_string(fmt::join(all, " "));
 }

@@ -40,7 +40,8 @@ std::string error_statement(const Layout& layout, uint32_t counted) {
   if (runs > stated.run_counts.back() || !estimator::keeps_every_value(fewest_markers)) return text;
   return text + fmt::format(
                     " Up to {} runs every percentile of every cell and step is exact, but for that "
-                    "rounding, since so few values cost little to hold. If the study is extended beyond that, only the error above holds.",
+                    "rounding, since so few values cost little to hold. If the study is extended "
+                    "beyond that, only the error above holds.",
                     stated.run_counts.back());
 }
 

@@ -102,7 +102,9 @@ def test_a_good_end_is_needed_where_no_count_of_steps_shows_it(
 def test_the_feed_computes_nothing_from_a_dry_mark(study: Study) -> None:
     arrays: Any = {"u": ("time cell", [[3.0, -9999]], {}), "v": ("time cell", [[4.0, -9999]], {})}
     file = write_netcdf(study.made("out.nc"), arrays)
-    assert study.feed(f"{SMALL}[fields.q]\nlow_is_worse = false\nmissing = -9999\n", [file], "q=out.nc:|u,v|"), study.said
+    assert study.feed(
+        f"{SMALL}[fields.q]\nlow_is_worse = false\nmissing = -9999\n", [file], "q=out.nc:|u,v|"
+    ), study.said
     assert study.read("q_max").ravel().tolist() == [5, -9999]
 
 

@@ -46,7 +46,10 @@ def test_a_mark_whose_place_nothing_shows_is_asked_about_and_the_answer_holds(
         ({"x_level": {"missing": 9999}, "stage": {"missing": -1}}, False),
         ({"x": {"missing": 9999, "keep": False}, "y": {"expression": "2 * x"}}, True),
         ({"x": {"missing": -1, "units": "h", "keep": False}, "y": {"expression": "2 * x"}}, True),
-        ({"x": {"missing": 9999}, "z": {}, "y": PEAK | {"derive": "at_peak", "peak_of": "z"}}, True),
+        (
+            {"x": {"missing": 9999}, "z": {}, "y": PEAK | {"derive": "at_peak", "peak_of": "z"}},
+            True,
+        ),
     ],
 )
 def test_only_such_a_mark_is_asked_about(
@@ -58,7 +61,9 @@ def test_only_such_a_mark_is_asked_about(
 
 
 @pytest.mark.parametrize("stored_as", [10, 11])
-def test_a_stored_study_says_so_if_its_mark_counts_as_a_number(tmp_path: Path, stored_as: int) -> None:
+def test_a_stored_study_says_so_if_its_mark_counts_as_a_number(
+    tmp_path: Path, stored_as: int
+) -> None:
     """In format 10, `flooded` counts the dry cell too, and `twice` is 19998 there."""
     archive = ROOT / f"tests/stored/marked-{stored_as}.tar.xz"
     subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)

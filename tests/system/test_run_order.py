@@ -59,7 +59,8 @@ def test_runs_are_sorted_by_id_live_and_in_files(make_cluster: MakeCluster) -> N
     same([float(row["run_weight_old"]) for row in rows[1::2]], rates)
     cluster.quorra("export", cluster.home / "maps.xmf", "--field", "peak")
     with h5py.File(cluster.home / "maps.h5") as arrays:
-        same([arrays["run"], arrays["parameter_inflow"]], [range(8), np.repeat(inflows, 2)])
+        same(arrays["run"], range(8))
+        same(arrays["parameter_inflow"], np.repeat(inflows, 2))
     cluster.quorra("export")
     cluster.down()
     for maps in saved(cluster), outlasting, quorra.open(cluster.dir):

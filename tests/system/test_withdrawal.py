@@ -103,7 +103,7 @@ def test_whatever_still_includes_a_withdrawn_run_says_so(one_in_feet: Cluster) -
     assert STILL_THERE in api.framed("/v1/values/depth?cells=1")[0]["warning"]
     assert "warning" not in api.json("/v1/maps/peak?format=json")
     assert STILL_THERE in api.json("/v1/accuracy")["warnings"][0]  # which the report prints
-    for options in [], ["--each-run"]:
+    for options in ["--step=0"], ["--each-run"]:
         rows = exported_rows(cluster, *options)
         warned = {(row["field"], STILL_THERE in row["warning"]) for row in rows}
         assert warned == {("depth", True), ("peak", False)}

@@ -178,10 +178,11 @@ class BlockFetcher {
   std::string target_of(const Block& block) const {
     const size_t step = contents_.steps_skipped(block.field) + block.first_step;
     if (block.runs > 0) {
-      return fmt::format("/v1/values/{}?epoch={}&runs={}:{}&steps={}:{}&cells={}:{}&weights_digest={}",
-                         block.field.name, contents_.epoch, block.first_run,
-                         block.first_run + block.runs, step, step + block.steps, block.first_cell,
-                         block.first_cell + block.cells, contents_.study.weights.digest);
+      return fmt::format(
+          "/v1/values/{}?epoch={}&runs={}:{}&steps={}:{}&cells={}:{}&weights_digest={}",
+          block.field.name, contents_.epoch, block.first_run, block.first_run + block.runs, step,
+          step + block.steps, block.first_cell, block.first_cell + block.cells,
+          contents_.study.weights.digest);
     }
     // A run that fails meanwhile must not widen only the later blocks' intervals.
     const size_t scenario =

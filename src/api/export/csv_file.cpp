@@ -127,7 +127,8 @@ class CsvFile final : public MapFile {
     const bool kept = std::ranges::find(study.fields, field.name, &study::Field::name)->keep_values;
     return fmt::format(
         ",{},{}{}\n", weights.apply_to(field.name) ? weights.sets[split % weights.sets.size()] : "",
-        kept ? contents_.scenarios().runs_of(scenario, weights.withdrawn).size() : 0, warning_cell(field));
+        kept ? contents_.scenarios().runs_of(scenario, weights.withdrawn).size() : 0,
+        warning_cell(field));
   }
 
   void put_bands(const study::FieldSpec& field, size_t gauge, size_t split) {

@@ -261,7 +261,8 @@ void fetch_weights(ApiClient& client, Contents& contents) {
     const std::vector<double> of_runs = answer.at("run_weight");
     if (of_runs.size() != contents.manifest.size())
       throw ApiError::bad_answer("/v1/weights", "it lacks runs");
-    for (const uint32_t place : contents.runs.places()) contents.run_weights.push_back(of_runs[place]);
+    for (const uint32_t place : contents.runs.places())
+      contents.run_weights.push_back(of_runs[place]);
     if (weights.sets.empty()) continue;
     contents.counted_rates.push_back(answer.at("counted_rate"));
     contents.missing_rates.push_back(answer.at("missing_rate"));

@@ -74,15 +74,17 @@ void fetch_gauge_values(ApiClient& client, const Contents& contents, MapFile& fi
         const size_t steps = std::min(steps_at_once, field.steps - step);
         const size_t first = contents.steps_skipped(field) + step;
         const std::string answer = client.get_bytes(
-            fmt::format("/v1/values/{}?epoch={}&cells={}&steps={}:{}&weights_digest={}", field.name, contents.epoch,
-                        field.gauges[gauge], first, first + steps, contents.study.weights.digest));
+            fmt::format("/v1/values/{}?epoch={}&cells={}&steps={}:{}&weights_digest={}", field.name,
+                        contents.epoch, field.gauges[gauge], first, first + steps,
+                        contents.study.weights.digest));
         const ByteView values =
             read_map(bytes_of(answer), {{"field", field.name},
                                         {"epoch", contents.epoch},
                                         {"run_ids", contents.manifest},
                                         {"dtype", estimator::name_of(field.precision)},
                                         {"shape", {runs, steps, 1}}});
-        write_runs(contents, {field, step, steps, gauge, 1, 0, runs}, values, file, &MapFile::write_gauge);
+        write_runs(contents, {field, step, steps, gauge, 1, 0, runs}, values, file,
+                   &MapFile::write_gauge);
       }
     }
   }

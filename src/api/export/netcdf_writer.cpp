@@ -149,7 +149,8 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
 void NetcdfWriter::put_scenarios(const Contents& contents) {
   std::vector<const char*> names, of_runs;
   for (const std::string& name : contents.scenarios().names) names.push_back(name.c_str());
-  for (const RunId run : contents.runs.ids()) of_runs.push_back(names[contents.scenarios().of(run)]);
+  for (const RunId run : contents.runs.ids())
+    of_runs.push_back(names[contents.scenarios().of(run)]);
   check(nc_put_var_string(id_, define_axis("scenario", names.size(), NC_STRING, "scenario"),
                           names.data()));
   const int variable = define("run_scenario", NC_STRING, {"run"}, "scenario of each run");

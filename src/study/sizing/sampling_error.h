@@ -10,9 +10,9 @@
 namespace quorra::study {
 
 struct SamplingError {
-  std::string weights;   // the set; empty if the runs count equally
-  std::string scenario;  // of a set, if the study has several
-  uint32_t runs = 0;     // equal ones, among which the ranks are
+  std::string weights;                            // the set; empty if the runs count equally
+  std::string scenario;                           // of a set, if the study has several
+  uint32_t runs = 0;                              // equal ones, among which the ranks are
   std::vector<estimator::ConfidenceRanks> ranks;  // for each of the study's percentiles
 };
 

@@ -430,7 +430,9 @@ class Checker:
         values, rates, _ = self.sample(field, query, head, values)
         rates = np.ones(len(values)) if rates is None else rates
         for index, gauge in enumerate(head["gauges"]):
-            same = np.array_equal(numbers(gauge["values"]).astype(kind), listed[:, :, index].T, True)
+            same = np.array_equal(
+                numbers(gauge["values"]).astype(kind), listed[:, :, index].T, True
+            )
             self.need(same, "D31 exact statistics", what)
             shown = numbers(gauge["quantiles"]).astype(kind)
             if not len(values):

@@ -58,7 +58,9 @@ def check_file(checker: Any, path: Any) -> None:
         owed = int(Path(path).stem.partition("-after-")[2] or 0)
         checker.need(runs >= owed, "D8 never stale", path)
         given = [checker.inflows[run // checker.scenarios] for run in checker.manifest[:runs]]
-        checker.need(list(file["parameter_inflow"][:][as_counted]) == given, "D72 the ledger's table", path)
+        checker.need(
+            list(file["parameter_inflow"][:][as_counted]) == given, "D72 the ledger's table", path
+        )
         cells = np.arange(0, checker.study["cells"], checker.study["cells"] // 1000 + 1)
         for field, spec in checker.study["fields"].items():
             values = checker.truth(field, runs, None, cells)
@@ -83,7 +85,9 @@ def check_file(checker: Any, path: Any) -> None:
                     checker.check_exact(field, names, maps, sample[0], what)
             if spec.get("keep_values"):
                 checker.need(
-                    np.array_equal(read(f"{field}_values")[as_counted], checker.kept(field, head, values), True),
+                    np.array_equal(
+                        read(f"{field}_values")[as_counted], checker.kept(field, head, values), True
+                    ),
                     "D34 kept values",
                     f"{field} in {path}",
                 )
