@@ -603,7 +603,7 @@ def test_the_page_shows_sampling_errors_and_tolerances_and_saves_kept_values(
     depth = {"units": "m", "sampling_error": True, "keep_values": True, "tolerance": 1000}
     changes = {"fields": {"depth": depth}, "percentiles": [50], "runs": {"stop_at": [10]}}
     cluster = make_cluster({**GRID, **changes}).up()
-    play(cluster, range(10))
+    play(cluster, [*range(5, 10), *range(5)])  # and the saved table has them by id
     maps = quorra.open(cluster.dir).isel(step=2, percentile=0)
     page.open(page_link(cluster) + "#quantity=samplingError&cell=7&step=2")
     page.wait_for_text("tolerances", "With 10 runs, depth meets its tolerance of 1000 m")

@@ -33,6 +33,7 @@ export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
         value === field.dry_mark ? "dry" : value,
       ),
     ]);
+    rows.sort(([one], [other]) => one - other);
     const lines = [["run", ...study.parameters, ...columns].map(quoted), ...rows].map(
       (row) => `${row}\n`,
     );
