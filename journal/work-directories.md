@@ -193,7 +193,6 @@ These were weighed by argument. No mend of them was built.
 
 | Fault | Why it stays |
 |---|---|
-| `remove_work_dirs` deletes a large result beside a script | The script's folder is the work directory, so a result and a scratch file have the same path. To spare both undoes the setting. |
 | A solver uses a rate from `design.table` | Its reading of the file does not show which columns it used. |
 | `ls -l` repeats a run | Neither times of access nor inotify say who looked. |
 | Jobs beyond the limit of inotify fail | Without it, a listing of a folder would go unseen, and the run could count without its input. |

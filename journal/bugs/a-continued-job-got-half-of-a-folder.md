@@ -10,6 +10,6 @@ At 5863fa19 they were right.
 **Fix.** When a job ends without counting, the launcher notes the folders in which it changed or removed an input. Those begin afresh, and what the job wrote there stays in its work directory.
 We did not carry the changed files along, because a script that scales its input in every job would then scale it twice.
 
-**What remains.** A marker in one folder can still speak of an input in another. Nothing tells that marker from a result, which the next job must get.
+**What remained.** A marker in one folder could still speak of an input in another. That is [mended too](a-later-job-gets-an-unprepared-input.md).
 
-**Test.** `test_a_folder_with_an_altered_input_begins_afresh`.
+**Test.** `test_what_was_prepared_beside_an_altered_input_is_prepared_afresh`.

@@ -17,7 +17,6 @@ def test_a_look_at_a_running_attempt_does_not_repeat_it(make_cluster: MakeCluste
     assert attempts_started(study_that_is_looked_at(make_cluster)) == [(0, 1), (1, 1)]
 
 
-@is_open("only a script's text tells a large result from scratch")
 def test_a_large_result_beside_a_script_is_never_deleted(make_cluster: MakeCluster) -> None:
     lines = 'pathlib.Path(next(iter(sys.argv))).with_name("peak").write_bytes(bytes(2 << 20))'
     (cluster := study_of(make_cluster, lines + "\nsend(run)", remove_work_dirs=True)).run()

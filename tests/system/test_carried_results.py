@@ -162,17 +162,9 @@ SCALES = "(case / 'inflows/a').write_text((case / 'inflows/a').read_text() + '0'
         pytest.param("../case", ONCE, SCALES, 12, id="outside the project"),
         pytest.param("case", ONCE, "(case / 'inflows/a').unlink()", 2, id="removed once"),
         pytest.param("case", "True", SCALES, 12, id="changed by each job"),
-        pytest.param(
-            "case",
-            "not os.listdir('results')",
-            SCALES,
-            12,
-            id="marked elsewhere",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs are fresh"),
-        ),
     ],
 )
-def test_a_folder_with_an_altered_input_begins_afresh(
+def test_what_was_prepared_beside_an_altered_input_is_prepared_afresh(
     make_cluster: MakeCluster, folder: str, condition: str, alteration: str, inflow: int
 ) -> None:
     runs = {"count": 1, "continue_codes": [75], "command": [sys.executable, "solver.py", folder]}

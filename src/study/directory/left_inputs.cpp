@@ -1,0 +1,85 @@
+#include "study/directory/left_inputs.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+#include <thread>
+
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
+
+namespace quorra::study {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kNoFile = 2;      // such as a folder
+constexpr size_t kPiece = 16 << 20;  // a deck that spells its own path fits in one
+constexpr auto kTick = std::chrono::milliseconds(10);  // of files' times
+
+uint64_t digest_without(std::string_view text, std::string_view word, uint64_t digest) {
+  for (size_t at = 0; (at = text.find(word)) != text.npos; text.remove_prefix(at + word.size()))
+    digest = checksum(bytes_of(text.substr(0, at)), digest);
+  return checksum(bytes_of(text), digest);
+}
+
+}  // namespace
+
+fs::path note_of_job(const fs::path& work_dir, const char* kind) {
+  return work_dir.parent_path() / kJobNotes / (work_dir.filename().native() + '.' + kind);
+}
+
+std::optional<uint64_t> LeftInputs::find(const std::string& path) const {
+  const auto at = std::ranges::lower_bound(inputs, path, {}, &Input::path);
+  return at != inputs.end() && at->path == path ? std::optional(at->digest) : std::nullopt;
+}
+
+void LeftInputs::add(const std::string& path, uint64_t digest) {
+  if (!find(path))
+    inputs.insert(std::ranges::lower_bound(inputs, path, {}, &Input::path), {path, digest});
+}
+
+uint64_t LeftInputs::digest_of(const fs::path& path) const {
+  const fs::file_status status = fs::symlink_status(reach(path));
+  if (!fs::exists(status)) return kAbsent;
+  if (fs::is_symlink(status))
+    return digest_without(fs::read_symlink(reach(path)).native(), tree, kNoFile);
+  if (!fs::is_regular_file(status)) return kNoFile;
+  std::ifstream file(reach(path));
+  std::string piece(std::min<uint64_t>(fs::file_size(reach(path)) + 1, kPiece), '\0');
+  uint64_t digest = 0;
+  while (file) {
+    const size_t size = file.read(piece.data(), std::ssize(piece)).gcount();
+    digest = digest_without({piece.data(), size}, tree, digest);
+  }
+  if (!file.eof()) throw FileError("read", path, errno);
+  return digest;
+}
+
+std::string LeftInputs::first_unlike(const fs::path& work_dir) const {
+  for (const auto& [path, digest] : inputs) {
+    if (digest == kAnything ? !fs::exists(fs::symlink_status(reach(work_dir / path)))
+                            : digest_of(work_dir / path) != digest)
+      return path;
+  }
+  return "";
+}
+
+void note_attach(const fs::path& work_dir) {
+  const fs::path note = note_of_job(work_dir, kAttachedNote);
+  if (!is_there(note_of_job(work_dir, kExpectedNote)) || is_there(note)) return;
+  std::this_thread::sleep_for(kTick);
+  create_empty_file(note);
+}
+
+void check_inputs_are_as_left(const fs::path& work_dir) {
+  const auto note = read_file(note_of_job(work_dir, kExpectedNote));
+  const std::string unlike = note ? decode<LeftInputs>(bytes_of(*note)).first_unlike(work_dir) : "";
+  if (unlike.empty()) return;
+  replace_hint(note_of_job(work_dir, kUnlikeNote), unlike);
+  throw UserError(fmt::format(
+      "{} is not as the run's earlier jobs left it. Set runs.continued_inputs", unlike));
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,138 @@
+"""A later job of a run has the inputs that its first job prepared, or the study asks what to do."""
+
+import sys
+from typing import Any
+
+import pytest
+
+from support.cluster import Cluster, MakeCluster
+from support.given_values import ONE_RANK, saved
+
+# Three jobs send one step each, which is the first number of what `read` gives.
+SOLVER = """
+import os, pathlib, signal, sys
+import numpy as np, quorra
+from pathlib import Path
+attempt = int(os.environ["QUORRA_ATTEMPT"])
+checkpoint = Path(os.environ["QUORRA_RESTART_DIR"], "checkpoint")
+step = int(checkpoint.read_text()) if checkpoint.exists() else 0
+def edit(name, text):
+    Path(name + ".new").write_text(text)
+    os.replace(name + ".new", name)
+def first_in(*names):
+    with open(next(filter(os.path.exists, names))) as file:
+        return float(file.readline().split()[0])
+{prepare}
+with quorra.attach(np.arange(4)) as run:
+    if step:
+        run.resume(step)
+    run.send("depth", step, np.full(4, {read}))
+    with open("case/hydrograph", "a") as file:
+        print(step, file=file)
+    Path(f"case/snapshot-{{step}}").touch()
+    if step < 2:
+        run.save(step + 1)
+        checkpoint.write_text(str(step + 1))
+        sys.exit(75)
+"""
+FILES = ["case/deck", "case/dry", "beside", "form/deck", "../outside/deck"]
+# What the first job does, and how any job then comes to 12.
+PREPARATIONS = {
+    "case/deck": ("edit('case/deck', '12')", "first_in('case/deck')"),
+    "form/deck": ("edit('form/deck', '12')", "first_in('form/deck')"),
+    "beside": ("edit('beside', '12')", "first_in('beside')"),
+    "../outside/deck": ("edit('../outside/deck', '12')", "first_in('../outside/deck')"),
+    "case/dry": ("os.remove('case/dry')", "1 if os.path.exists('case/dry') else 12"),
+    "case/large": ("edit('case/large', '12')", "first_in('case/large')"),
+    "case/link": (
+        "os.remove('case/link'); os.symlink('wet', 'case/link')",
+        "first_in('case/link')",
+    ),
+    "made": ("edit('made', '12')", "first_in('made', 'beside')"),
+    "form/made": ("edit('form/made', '12')", "first_in('form/made', 'beside')"),
+}
+
+
+def study_of(make_cluster: MakeCluster, prepare: str, read: str, **keys: Any) -> Cluster:
+    runs = {
+        "count": 1,
+        "max_attempts": 1,
+        "continue_codes": [75],
+        "command": [sys.executable, "solver.py", "../outside"],
+        "links": ["case", "beside"],
+        "templates": ["form"],
+    }
+    cluster = make_cluster({"cells": 4, "steps": 3, "runs": runs | keys} | ONE_RANK)
+    for name in FILES:
+        (cluster.home / name).parent.mkdir(exist_ok=True)
+        (cluster.home / name).write_text("1\n")
+    (cluster.home / "case/wet").write_text("12\n")
+    (cluster.home / "case/link").symlink_to("dry")
+    if "large" in read:
+        with open(cluster.home / "case/large", "w") as file:
+            file.write("1\n")
+            file.truncate(65 << 20)
+    (cluster.home / "solver.py").write_text(SOLVER.format(prepare=prepare, read=read))
+    cluster.environment["OPENBLAS_NUM_THREADS"] = "1"
+    return cluster
+
+
+def assert_whole(cluster: Cluster) -> None:
+    cluster.run()
+    assert saved(cluster)["depth_max"].values[:, 0].tolist() == [12] * 3
+    assert (cluster.home / "case/hydrograph").read_text().split() == list("012")
+    assert len(list(cluster.home.glob("case/snapshot-*"))) == 3
+    assert {(cluster.home / name).read_text() for name in FILES} == {"1\n"}
+
+
+def assert_asks(cluster: Cluster, name: str, answer: str) -> None:
+    done = cluster.run(check=False)
+    said = " ".join((done.stdout + done.stderr).split())
+    assert done.returncode != 0 and "0 of 1 runs counted" in said
+    assert f"did not leave {name} as" in said and f'continued_inputs = "{answer}"' in said
+    cluster.revise({"runs": {"continued_inputs": answer}})
+    assert_whole(cluster)
+
+
+@pytest.mark.parametrize("name", PREPARATIONS)
+def test_what_only_the_first_job_prepares_is_asked_about_and_then_kept(
+    make_cluster: MakeCluster, name: str
+) -> None:
+    prepare, read = PREPARATIONS[name]
+    assert_asks(study_of(make_cluster, f"if step == 0: {prepare}", read), name, "kept")
+
+
+def test_so_is_an_edit_whose_marker_lies_in_another_folder(make_cluster: MakeCluster) -> None:
+    marker = "'../outside/done'"
+    prepare = f"if not os.path.exists({marker}): edit('case/deck', '12'); edit({marker}, '')"
+    assert_asks(study_of(make_cluster, prepare, "first_in('case/deck')"), "case/deck", "kept")
+
+
+def test_the_last_job_is_checked_before_its_run_counts(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "if step < 2: edit('beside', '12')", "first_in('beside')")
+    assert_asks(cluster, "beside", "kept")
+
+
+def test_an_input_that_each_job_edits_in_its_own_way_may_be_declared_fresh(
+    make_cluster: MakeCluster,
+) -> None:
+    prepare = "edit('case/deck', f\"{12 * first_in('case/deck')} {step}\")"
+    assert_asks(study_of(make_cluster, prepare, "first_in('case/deck')"), "case/deck", "fresh")
+
+
+def test_a_script_that_does_the_same_in_every_job_is_asked_nothing(
+    make_cluster: MakeCluster,
+) -> None:
+    prepare = "; ".join(one for one, _ in PREPARATIONS.values())
+    prepare += "; edit('case/deck', f\"{first_in('case/deck')} {os.getcwd()}\")"
+    assert_whole(study_of(make_cluster, prepare, "first_in('case/deck')"))
+
+
+@pytest.mark.parametrize("keys, when", [({}, "True"), ({"continued_inputs": "kept"}, "step == 0")])
+def test_a_job_that_is_killed_before_it_has_prepared_costs_only_itself(
+    make_cluster: MakeCluster, keys: dict[str, str], when: str
+) -> None:
+    prepare = f"if attempt == 2: os.kill(os.getpid(), 9)\nif {when}: edit('case/deck', '12')"
+    cluster = study_of(make_cluster, prepare, "first_in('case/deck')", max_attempts=2, **keys)
+    assert_whole(cluster)
+    assert sorted(one.name for one in cluster.dir.glob("runs/0/[0-9]")) == list("1234")
