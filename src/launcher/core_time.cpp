@@ -19,7 +19,9 @@ void CoreTime::add_counted(Duration held, const std::optional<Finish>& finish) {
   }
   // The solver's clock is not ours, so its spans are cut to fit.
   const double until_notice = seconds(std::min(held, finish->after));
-  const double attached = std::min(until_notice, finish->notice.attached_ms / 1e3);
+  const double attached = finish->attaches_late
+                              ? until_notice
+                              : std::min(until_notice, finish->notice.attached_ms / 1e3);
   const double in_calls = std::min(attached, finish->notice.in_calls_ms / 1e3);
   starting_s += until_notice - attached;
   computing_s += attached - in_calls;
@@ -45,8 +47,7 @@ std::string CoreTime::describe() const {
   const auto share = [total](double part) { return fmt::format("{:.1f}%", 100 * part / total); };
   return fmt::format(
       "The solvers' cores spent {} of their time computing. The "
-      "rest went to starting solvers until they attached, or until `quorra feed` could read their "
-      "first step ({}), attach and send ({}), finishing "
+      "rest went to starting solvers until they attached ({}), attach and send ({}), finishing "
       "and exiting ({}), lost attempts ({}){} and standing idle ({}).",
       share(computing_s), share(starting_s), share(in_calls_s), share(finishing_s), share(lost_s),
       unreported_s > 0 ? fmt::format(", runs that did not say ({})", share(unreported_s)) : "",

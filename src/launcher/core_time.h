@@ -15,6 +15,7 @@ struct CoreTime {
   struct Finish {
     study::FinishNotice notice;
     Duration after;
+    bool attaches_late = false;  // as `quorra feed` does, once the solver has computed a step
   };
 
   // There were cores for this many runs, whether or not they were used.
