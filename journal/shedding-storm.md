@@ -63,7 +63,7 @@ What matters is whether the other ranks have slack, so a recovery now also begin
 
 With four killed before the runs had piled up, the shards do move. Only 17 runs then counted in 83 s. Letting a commit come between any two rounds of moves finished the batch in 89 s. Also never giving up a proposal left it unfinished after 133 s.
 
-These are the delays in `tests/reported/restarts.py`, each beside the time of a restart with no load. Three times as much is allowed. The machine's load was 25 to 70, and nobody was shed.
+These are the delays in `tests/reported/test_restarts.py`, each beside the time of a restart with no load. The test then allowed three times as much. The machine's load was 25 to 70, and nobody was shed.
 
 | Killed | Trial 1 | Trial 2 | Trial 3 |
 |---|---|---|---|
@@ -81,3 +81,5 @@ These are the delays in `tests/reported/restarts.py`, each beside the time of a 
 - A simulated load reports no progress, which may be why ranks are shed for lateness here.
 - The ranks that were said to lack disk held 11 to 20 of 25.6 GB. `room_for_copies` is what is left after the copies that a
   rank has been ordered to make, and half of the ranks were to take every copy. That fits, but was not reproduced.
+- A slow load can be taken for a stuck one. We let eight ranks count 320 runs at full speed, held each to 6% of a core, and killed one or four
+  under load. A restarted rank was shed after 45 s and 38 s, and the batch of 200 runs was unfinished after three minutes. The machine's load was over 100.

@@ -8,4 +8,4 @@
 
 **Fix.** [A recovery](../shedding-storm.md#a-recovery): while most ranks load, nothing is handed off and nobody is shed, and ranks that went together are awaited together. [Smaller restarts](restart-of-some-ranks-stalls-a-saturated-study.md) were mended later.
 
-**Tests:** `Restart.*` in `tests/sim/scenarios/stalls_test.cpp`; and on real processes, `tests/reported/restarts.py`.
+**Tests:** `Restart.*` in `tests/sim/scenarios/stalls_test.cpp`; and on real processes, `tests/reported/test_restarts.py`.

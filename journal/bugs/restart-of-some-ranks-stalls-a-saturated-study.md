@@ -8,4 +8,4 @@
 
 **Fix.** A recovery begins whenever shards must be loaded and the other ranks have no slack. [The design's page](../shedding-storm.md#one-rule-for-any-number-of-ranks) has the figures, what failed, and the cost.
 
-**Tests:** `RestartUnderLoad` and `Restart.*` in `tests/sim/scenarios/stalls_test.cpp`; and on real processes, `tests/reported/restarts.py`.
+**Tests:** `RestartUnderLoad` and `Restart.*` in `tests/sim/scenarios/stalls_test.cpp`; and on real processes, `tests/reported/test_restarts.py`.
