@@ -27,7 +27,12 @@ constexpr char kMarks[] = ".running";
 constexpr char kTool[] = R"sh(#!/bin/bash -p
 set +p
 for start do [ -e "$start" ] && : "$start"/.quorra-walked/*; done
-exec -a "${0##*/}" "$(PATH=$PATH:/usr/bin:/bin; PATH=${PATH##*/.quorra-tools:}; command -v "${0##*/}")" "$@"
+words=("$@")
+[ "${0##*/}" != find ] || for at in "${!words[@]}"; do
+  case ${words[at]} in -[HLP]) continue ;; [-\(!]*) break ;; esac
+  [[ -L ${words[at]} && $(readlink -- "${words[at]}") = */. ]] && words[at]+=/
+done
+exec -a "${0##*/}" "$(PATH=$PATH:/usr/bin:/bin; PATH=${PATH##*/.quorra-tools:}; command -v "${0##*/}")" "${words[@]}"
 )sh";
 // Like find, these pass over a link without following it.
 constexpr std::array kUnpackers = {"gzip", "gunzip", "pigz", "unpigz", "xz",    "unxz",

@@ -75,7 +75,7 @@ std::map<std::string, std::string> ModelFiles::names_in(const TreePlan& plan) co
   std::map<std::string, std::string> names;
   for (const auto& [path, node] : plan.nodes()) {
     if (node.fate != TreePlan::Fate::kFile || !(node.is_used || plan.may_be_input(path))) continue;
-    const fs::path name = fs::path(plan.spot_of(path)).lexically_relative(plan.home());
+    const fs::path name = fs::path(plan.name_of(path)).lexically_relative(plan.home());
     // Our results may come to replace another study's.
     if (!tables.contains(path) && !gathers_results(name, shared, study_) &&
         !templates_.results().is_of_another_study(path, path))

@@ -71,3 +71,26 @@ def test_a_program_that_a_noexec_directory_cannot_run_is_refused_for_that(
     )
     assert ("mounted noexec" in " ".join(done.stderr.split())) == is_refused, done.stderr
     assert (done.returncode != 0) == is_refused
+
+
+COUNTS = "send(run + len(os.popen({line}).readlines()) - 1)"
+
+
+@pytest.mark.parametrize(
+    "key, line",
+    [
+        ("links", """'find ' + os.pardir + '/RAIN -type f'.lower()"""),
+        ("links", "'tar cf - ../rain | tar tf - | grep dat'"),
+        ("links", "'tar cf - rain | tar tf - | grep dat'"),
+        ("links", "'find rain -type f; test -d ../rain'"),
+        ("templates", "'find ../rain -type f'"),
+    ],
+)
+def test_a_listed_folder_outside_the_project_is_no_link_to_pass_over(
+    make_cluster: MakeCluster, key: str, line: str
+) -> None:
+    cluster = study_of(make_cluster, COUNTS.format(line=line), **{key: ["../rain"]})
+    (cluster.home / "../rain").mkdir()
+    (cluster.home / "../rain/1.dat").write_text("1")
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
