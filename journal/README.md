@@ -23,6 +23,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Moments and sensitivity](moments.md): one more byte a value, against four bits within the gap.
 - [Sampling error](sampling-error.md): an interval for the true percentile, and why a study stops only at declared counts.
 - [Kept values](kept-values.md): archives, against copying them into every checkpoint.
+- [One interface for each field](field-interface.md): how kept values stopped going round the estimator.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
 - [Faster packed tiles](faster-packed-tiles.md): what each change gained, and why three times was missed.
 - [Converting a stored study to packed tiles](converting-to-packed.md): how a stored study's copies convert at one count.
@@ -105,6 +106,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
+- [Large inputs](large-inputs.md): why a large input is a true copy, and no link.
+- [A continued run's inputs](continued-inputs.md): which files a run's later jobs get.
+- [Packages that are used in place](packages-in-place.md): holding their data and modules to one version.
 - [After a run has counted](after-a-run-has-counted.md): when its job is killed, and which files are collected.
 - [A watcher around each job](job-watcher.md): noticing signals, and dead ends on any file system.
 - [A folder lists its results](result-lists.md): keeping one study's results out of the next one's inputs.

@@ -18,6 +18,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`cell_z` was silently 0 on a mesh without z](cell-z-is-silently-zero.md)
 - [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
 - [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
+- [`gunzip` passes over large inputs](gunzip-passes-over-large-inputs.md)
 - [`hypot` of small values is zero](hypot-of-small-values-is-zero.md)
 - [`mesh.file` refused VTK files that the feed reads](mesh-file-refuses-vtk-files-that-the-feed-reads.md)
 - [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
@@ -59,6 +60,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A 95% interval of a return level held in 52% of cells](weighted-intervals-are-too-narrow.md)
 - [A `--data-dir` that was not UTF-8 was altered](data-dir-that-is-not-utf-8.md)
 - [A `missing_value` of 1e20 counted as data](rounded-missing-value-counts-as-data.md)
+- [A `noexec` mount is blamed on the script's mode](noexec-is-blamed-on-the-scripts-mode.md)
+- [A `quorra boot` that only listened was taken for a running host](a-listening-boot-is-taken-for-a-running-host.md)
 - [A `return` or an exception makes a short run](a-return-or-an-exception-makes-a-short-run.md)
 - [A backup was refused if it was put back into the ranks' old folders](backup-put-into-old-folders-is-refused.md)
 - [A bad sector in `roster/` or `witness/` kept a study from starting](bad-sector-in-small-file-stops-start.md)
@@ -77,6 +80,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A command stops servers that are another's](a-command-stops-servers-that-are-anothers.md)
 - [A command that was suspended in its turn kept all others waiting](suspended-command-keeps-the-setup-lock.md)
 - [A command was given the original of a template from another folder](command-gets-the-original-of-a-template.md)
+- [A computed name in a package mixes two models](a-computed-name-in-a-package-mixes-two-models.md)
 - [A constant with units let feet pass for metres](a-constant-with-units-hides-feet.md)
 - [A continued job got new files beside the originals of changed ones](a-continued-job-got-half-of-a-folder.md)
 - [A coordinator accepted the study's secret over plain HTTP](secret-is-accepted-over-plain-http.md)
@@ -98,6 +102,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A derived time is labelled with other units](a-derived-time-is-labelled-with-other-units.md)
 - [A destroyed spare kept its vote, and displaced a live rank](destroyed-spare-keeps-its-vote.md)
 - [A directory that went back took its high-water mark along](an-old-directory-takes-its-mark-along.md)
+- [A division sign makes the launcher guard `/etc`](a-division-sign-guards-the-machine.md)
 - [A drain could leave every copy on one host](drain-leaves-every-copy-on-one-host.md)
 - [A drain down to one rank deleted the only sound copy](drain-keeps-the-damaged-copy.md)
 - [A drain down to one rank left only a damaged ledger](drain-keeps-the-damaged-ledger.md)
@@ -110,6 +115,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
 - [A dry cell's stand-in is interpolated](a-dry-cells-stand-in-is-interpolated.md)
 - [A dry mark ranked as its number](a-dry-mark-ranked-as-its-number.md)
+- [A dry mark ranked by a guess](a-dry-mark-ranked-by-a-guess.md)
 - [A fault of the solver's disk cost an attempt](a-solvers-disk-fault-costs-an-attempt.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
 - [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
@@ -129,6 +135,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A float at the level is above it](a-float-at-the-level-is-above-it.md)
 - [A folder in a crowded one takes no results after `finish`](a-crowded-folder-takes-no-results-after-finish.md)
 - [A forced restore refused the newer data](a-forced-restore-refuses-newer-data.md)
+- [A forecast's start was taken for its step's time](a-forecasts-start-was-taken-for-its-steps-time.md)
 - [A forked child hung in `attach`, or in a read](a-fork-copies-held-locks.md)
 - [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
 - [A Fortran solver's cell ids were read with their neighbours](fortran-ids-are-read-with-their-neighbours.md)
@@ -138,6 +145,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A gauge in the bend of a poly-line landed on the line](a-gauge-in-a-bend-lands-on-the-line.md)
 - [A generous `handoff_disk` ended every pin](generous-handoff-disk-ends-every-pin.md)
 - [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
+- [A grid across the date line had cells round the world](a-grid-across-the-date-line-had-cells-round-the-world.md)
 - [A grid's pieces with halos were refused](grids-pieces-with-halos-are-refused.md)
 - [A host from before the study grew took the whole study back](host-from-before-study-grew-takes-it-back.md)
 - [A host signed in a stranger's folder](host-signs-in-a-strangers-folder.md)
@@ -148,6 +156,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A host that had missed new ranks made them again, empty](host-that-missed-more-ranks-makes-them-again.md)
 - [A host that is off during an edit keeps its old maps](a-host-that-is-off-keeps-old-maps.md)
 - [A host that joined by invitation refused every run that needed `cell_area`](invited-host-lacks-cell-measures.md)
+- [A host that returned with an empty disk started a second set of nodes](an-emptied-host-starts-a-second-set-of-nodes.md)
 - [A host that solvers could not reach stalled every run](host-that-solvers-cannot-reach-stalls-runs.md)
 - [A host that was replaced while only cut off gave stale answers](replaced-host-gives-stale-answers.md)
 - [A host that went back to when it was alone served before it had listened](host-that-was-alone-serves-before-it-listens.md)
@@ -165,9 +174,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A join that was killed came back without its rank](killed-join-comes-back-without-its-rank.md)
 - [A killed `quorra run` left its solvers running if its lock had been deleted](jobs-outlive-run-whose-lock-was-deleted.md)
 - [A killed export left its draft for ever](killed-export-leaves-its-draft.md)
+- [A large result beside a script is deleted](a-large-result-beside-a-script-is-deleted.md)
 - [A large table filled etcd's quota for good](large-table-fills-etcds-quota.md)
 - [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
 - [A late shard never asked its keeper again](late-shard-never-asks-its-keeper-again.md)
+- [A later job gets an input that only the first job prepared](a-later-job-gets-an-unprepared-input.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
 - [A launcher that returns from a cut gives up its successor's runs](a-launcher-gives-up-its-successors-runs.md)
 - [A leader that could not call the ranks showed no map, and led for ever](leader-that-cannot-call-the-ranks-shows-no-map.md)
@@ -189,6 +200,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A look at a running attempt stops the study](a-look-at-an-attempt-stops-the-study.md)
 - [A lost attempt's dead ends broke a backup](lost-attempts-dead-ends-break-a-backup.md)
 - [A mesh in radians was taken for degrees](radians-are-taken-for-degrees.md)
+- [A mesh that moves was mapped where it began](a-mesh-that-moves-was-mapped-where-it-began.md)
 - [A moved study delivers results to its old folder](moved-study-delivers-to-its-old-folder.md)
 - [A namesake far above joins the model](a-namesake-far-above-joins-the-model.md)
 - [A NetCDF grid was fed upside down, and not checked](netcdf-grid-is-fed-upside-down.md)
@@ -211,6 +223,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A placeholder reaches the solver unfilled](placeholder-passes-if-another-is-filled.md)
 - [A planted bug needed a rare seed](planted-bug-needs-a-rare-seed.md)
 - [A plus sign made a column text](plus-sign-makes-text.md)
+- [A process that could not start said nothing](a-process-that-cannot-start-says-nothing.md)
 - [A proxy spoilt the page's signatures](a-proxy-spoils-the-pages-signatures.md)
 - [A queued job changes a restored study's input](a-queued-job-changes-a-restored-studys-input.md)
 - [A queued job's claim was taken over as the leader changed](new-leader-lets-queued-jobs-claim-lapse.md)
@@ -352,6 +365,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A tolerance was met in 95% of the series when 91% met it](tolerance-is-judged-for-each-percentile-apart.md)
 - [A trial of the disk left its file](trial-of-a-disk-leaves-its-file.md)
 - [A trial's empty marker is given to the runs](a-trials-marker-is-given-to-runs.md)
+- [A trial's empty marker reaches running attempts](a-trials-marker-reaches-running-attempts.md)
 - [A trial's output is copied into a folder that is fed](a-trials-output-is-copied-for-the-feed.md)
 - [A trial's output passes for a flag, and an input for a log](a-trial-passes-for-a-flag.md)
 - [A viewer could cut off an owner who had asked a standby](viewer-cuts-off-owner-through-standby.md)
@@ -405,6 +419,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An export waited for servers that had been stopped](export-waits-for-servers-that-have-stopped.md)
 - [An export was read with parts of the one before, or destroyed it](export-is-mixed-with-the-one-before.md)
 - [An expression with a peak loses a short run's last map](an-expression-with-a-peak-loses-a-short-runs-last-map.md)
+- [An extended pilot said that it kept its values](an-extended-pilot-claimed-to-keep-its-values.md)
 - [An extended study states the places of its first count](stated-places-of-the-first-count.md)
 - [An extension could stall a study for memory](extension-outgrows-its-memory.md)
 - [An extension counted a shared disk once for each host](extend-counts-shared-disk-for-each-host.md)
@@ -415,6 +430,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An inherited access list showed the secret](inherited-access-lists-are-kept.md)
 - [An input is left out, and nothing notices](input-is-left-out-unnoticed.md)
 - [An input that was never used got 44% of the variance](default-design-gives-unused-input-share.md)
+- [An old study computed with its dry mark, in silence](an-old-dry-mark-counted-in-silence.md)
 - [An old table relabelled counted runs while the other hosts' supervisors were paused](stale-table-wins-while-supervisors-are-paused.md)
 - [An open dataset expired as soon as ranks joined](snapshot-expires-when-ranks-join.md)
 - [An open dataset kept `kept_disk` spent](a-pin-keeps-kept-disk-spent.md)
@@ -426,6 +442,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
 - [An untouched command passed for another model](an-untouched-command-passes-for-another-model.md)
 - [An untouched file brought back an edit that another host had undone](an-untouched-file-brings-back-a-missed-edit.md)
+- [An unused file stops the study](an-unused-file-stops-the-study.md)
 - [An upgrade discards every save](an-upgrade-discards-every-save.md)
 - [An upgrade lost the last edit, if its hosts were off](an-upgrade-loses-the-edit-of-a-host-that-is-off.md)
 - [An XDMF export moved a folder of its name away](xdmf-export-moves-a-folder.md)
@@ -473,6 +490,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Hosts that shared a disk each planned for all of it](hosts-each-plan-for-a-shared-disk.md)
 - [If SIGCHLD was ignored, a fed solver that crashed counted](crash-goes-unseen-if-sigchld-is-ignored.md)
 - [Jobs are started that cannot reach the servers](jobs-cannot-reach-the-servers.md)
+- [Kept values came in the order of counting](kept-values-came-in-the-order-of-counting.md)
 - [Kept values filled a shared disk](kept-values-fill-a-shared-disk.md)
 - [Kept values of late shards could not be read while the disks were short](kept-values-of-late-shards-cannot-be-read.md)
 - [Kept values were overlooked, and a live dataset lacked its model](labels-that-ignore-kept-values.md)
@@ -509,6 +527,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [One hung disk stopped every map while no runs arrived](hung-disk-stops-maps-while-idle.md)
 - [One lost host ran the others out of memory](failover-ignores-memory.md)
 - [One odd value in a table kept the maps from opening](odd-value-in-table-breaks-quorra-open.md)
+- [One run's result is an input to another study](one-runs-result-is-another-studys-input.md)
 - [One sick node failed half of a study](one-sick-node-fails-many-runs.md)
 - [One small file was the only key to the whole study](identity-file-has-no-second-copy.md)
 - [One TLS handshake from a stranger crashed etcd](one-tls-handshake-crashes-etcd.md)
@@ -526,6 +545,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Pieces of an earlier attempt were fed as this one's](earlier-attempts-pieces-are-fed.md)
 - [Python could not read a gauge with the largest double](gauge-with-the-largest-double.md)
 - [Python takes a transposed or packed array](python-takes-a-transposed-or-packed-array.md)
+- [QGIS could not open a file with a field called direction](qgis-could-not-open-a-direction.md)
 - [QGIS took most time units for hours](qgis-takes-other-time-units-for-hours.md)
 - [Radiation hides a stale OpenFOAM field](radiation-hides-a-stale-openfoam-field.md)
 - [Rain that was given by its mass could not be converted](rain-by-mass-cannot-be-converted.md)
@@ -540,6 +560,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Rates in `design.table` passed for inputs](weights-pass-for-inputs.md)
 - [Respelling numbers renamed an array of VTK's](respelt-numbers-rename-a-vtk-array.md)
 - [Results for the study's directory are deleted](results-for-the-studys-directory-are-deleted.md)
+- [Results stay behind on older BeeGFS](results-stay-behind-on-older-beegfs.md)
 - [Resuming on more hosts gave them no ranks](resuming-on-more-hosts-gives-them-no-ranks.md)
 - [Retried runs broke the stated error](retried-runs-break-stated-error.md)
 - [Retried runs that failed again blocked the rest](retried-runs-that-fail-again-block-rest.md)
@@ -562,6 +583,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Silent connections shut etcd's client port for good](silent-connections-shut-etcds-port.md)
 - [Slow extreme runs spent the overflow budget](slow-extreme-runs-spend-overflow-budget.md)
 - [Small fields shared one dry mark](small-fields-shared-a-dry-mark.md)
+- [Solids in NetCDF and HDF5 were flattened](solids-in-netcdf-were-flattened.md)
 - [Solvers that lost full packets, or two hosts, stalled every run](solvers-cut-from-several-hosts-or-by-mtu.md)
 - [Sound continuations begin again](sound-continuations-begin-again.md)
 - [Staging went to runs that delivered nothing, and was taken from one that did](staging-goes-to-runs-that-deliver-nothing.md)
@@ -579,6 +601,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed refused `--ended` in the run's own restart folder](feed-refuses-a-listing-in-the-restart-folder.md)
 - [The feed refused a run's own temporary folder, and a loop with a pipe](feed-refuses-a-runs-own-temporary-folder.md)
 - [The feed refused a shell's jobs that each used `mktemp`, and a pool with one task](feed-refuses-jobs-that-each-use-mktemp.md)
+- [The feed refused sound files of weather and surge models](the-feed-refused-sound-files-of-weather-and-surge-models.md)
 - [The feed refused three sound scripts, and forgot a refusal](feed-refuses-sound-scripts-and-forgets-a-refusal.md)
 - [The feed respelt a name that ended in `Inf`](feed-respells-a-name-that-ends-in-inf.md)
 - [The feed sent the first of a VTK file's times as its last](feed-sends-first-of-a-vtk-files-times.md)
@@ -586,6 +609,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed took an infinity for a dry cell, or for a time](feed-mishandles-infinities.md)
 - [The feed took other labels for units, and missed some units](feed-misreads-the-labels-of-units.md)
 - [The feed took percentages for fractions, and refused equal units](the-feed-knew-too-few-kinds-of-units.md)
+- [The feed took units that only resembled the field's](the-feed-took-units-that-only-resembled-the-fields.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
 - [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
 - [The feed's own look at a folder passed for the solver's](feeds-own-look-passes-for-the-solvers.md)
@@ -600,7 +624,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The next study reads what a trial's run left in the case](next-study-reads-a-trials-output.md)
 - [The number for dry ground was averaged as a level](dry-ground-is-averaged-as-a-level.md)
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
+- [The page counted withdrawn runs](page-counts-withdrawn-runs.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
+- [The page drew a dry mark as a level](page-draws-a-dry-mark-as-a-level.md)
 - [The page kept quiet about what it could not show](page-keeps-quiet-about-what-it-drops.md)
 - [The page kept the manifest of the former weights](page-keeps-the-manifest-of-other-weights.md)
 - [The page said "never" at a cell that every run flooded](page-calls-an-unlimited-error-never.md)
@@ -608,6 +634,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The page's manifest, captions and bounds were not its map's](page-tells-of-other-scenarios.md)
 - [The plan left out the links of an exchange of shards](plan-leaves-out-links-of-an-exchange.md)
 - [The plan left out the tables](plan-leaves-out-the-tables.md)
+- [The plan of a weighted study gave the sampling error of equal runs](the-plan-ignored-weights.md)
 - [The plan of memory allowed too little for the ledger](plan-leaves-out-copies-of-ledger.md)
 - [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
 - [The plan took every solver's link for a busy one](plan-takes-idle-links-for-busy.md)
@@ -617,6 +644,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The ranks of a packed script had their login's umask](a-scripts-ranks-have-their-logins-umask.md)
 - [The repair of a file that was cut short did not survive a restart](repair-inside-a-cut-segment.md)
 - [The report names the wrong withdrawn runs](report-names-former-withdrawals.md)
+- [The report took a fed solver's computing for its start](the-report-took-a-fed-solvers-computing-for-its-start.md)
 - [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
 - [The rows of a start that had failed could not be corrected](failed-start-fixes-its-rows.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
@@ -670,6 +698,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [With many percentiles and stops, no leader kept its lease](many-stops-cost-leader-its-lease.md)
 - [With one replica, a drain left only a damaged ledger](drain-with-one-replica-keeps-the-damaged-ledger.md)
 - [With three replicas, a full third host stopped every acknowledgment](full-third-host-stops-three-replicas.md)
+- [Withdrawn runs stayed in the results, in silence](withdrawn-runs-stayed-in-silence.md)
 - [Without its lock files, a study could not resume on other hosts](purged-locks-hide-which-hosts-share.md)
 - [Without the right table, whole maps could not be exported](lost-table-keeps-maps-from-being-exported.md)
 - [XMDF's null value counted as a depth](a-null-value-counts-as-a-depth.md)
