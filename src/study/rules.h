@@ -1,5 +1,5 @@
-// The members of sources and derivations that came with format 10. They are encoded apart from the
-// rest of a Layout, so that an older study's identity is still read as it is.
+// The members of sources and derivations that came with format 10. They are a record of their own
+// in the identity. A later member gets another: see directory/identity_file.cpp.
 #pragma once
 
 #include "platform/base/errors.h"

@@ -59,14 +59,17 @@ void read_threshold_list(TomlTable& table, std::vector<double>& thresholds) {
 
 void read_thresholds(TomlTable& table, estimator::EstimatorKind kind, Field& field) {
   read_threshold_list(table, field.thresholds);
-  if (field.thresholds.empty() || kind == EstimatorKind::kStated || field.keep_values) return;
+  if (field.thresholds.empty() || kind == EstimatorKind::kStated || field.keep_values ||
+      field.error)
+    return;
   bool has_maps = true;
   if (!field.derived) table.get("keep", has_maps);
   if (!has_maps) return;
   table.refuse(
       "thresholds",
       "are counted exactly only in a study that states its error, or with keep_values.\n  Add "
-      "error = 2, or ask for them afterwards with `quorra export --exceed`.");
+      "absolute_error to the field or error = 2 to the study, or ask for them afterwards with "
+      "`quorra export --exceed`.");
 }
 
 void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {

@@ -14,32 +14,20 @@
 #include "platform/os/held_folder.h"
 #include "study/directory/checksummed.h"
 #include "study/directory/high_water_mark.h"
+#include "study/directory/identity_file.h"
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "study/rules.h"
 
 namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
-// take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 10\n";
-// Only for a study that has Layout::dry_ends, so that no other needs to be migrated.
-constexpr std::string_view kHeadingWithDryEnds = "quorra identity, format 11\n";
 constexpr size_t kShortestSecret = 32;
 constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEarlierTimelines,
                              Entry::kDefinition, Entry::kFingerprint, Entry::kGroup,
                              Entry::kOrigin};
-
-// Their files are all still read, so to migrate is only to keep their releases out.
-bool needs_migration(std::string_view identity) {
-  return identity.starts_with("quorra identity, format 7\n") ||
-         identity.starts_with("quorra identity, format 8\n") ||
-         identity.starts_with("quorra identity, format 9\n");
-}
 
 template <class T>
 T unguessable() {
@@ -69,15 +57,7 @@ void write_lineage(const fs::path& path, const Lineage& lineage) {
 }
 
 void write_identity(const fs::path& path, const Identity& identity) {
-  Bytes bytes = encode(identity);
-  Encoder(bytes).put(identity.layout.bundling);
-  Encoder(bytes).put(identity.layout.scenarios);
-  Encoder(bytes).put(Rules::of(identity.layout));
-  Encoder(bytes).put(identity.layout.gauge_points);
-  const auto heading = identity.layout.dry_ends.empty() ? kIdentityHeading : kHeadingWithDryEnds;
-  if (heading == kHeadingWithDryEnds) Encoder(bytes).put(identity.layout.dry_ends);
-  Encoder(bytes).put(checksum(bytes));
-  store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", heading, text_of(bytes)));
+  store_with_spare(path, Entry::kIdentity, identity_file_of(identity));
 }
 
 HeldStudy hold_study(const fs::path& path) {
@@ -92,33 +72,8 @@ HeldStudy hold_study(const fs::path& path) {
 }
 
 Identity read_identity(const fs::path& path) {
-  const std::string contents = must_read(path, Entry::kIdentity);
-  if ((contents.starts_with(kIdentityHeading) || contents.starts_with(kHeadingWithDryEnds) ||
-       needs_migration(contents)) &&
-      contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
-    const ByteView bytes = bytes_of(contents).subspan(contents.find('\n') + 1);
-    const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
-    if (checksum(body) == decode<uint64_t>(bytes.last(sizeof(uint64_t)))) {
-      Decoder decoder(body);
-      auto identity = decoder.next<Identity>();
-      if (!decoder.rest().empty()) decoder.get(identity.layout.bundling);
-      if (!decoder.rest().empty()) decoder.get(identity.layout.scenarios);
-      if (!decoder.rest().empty()) decoder.next<Rules>().add_to(identity.layout);
-      if (!decoder.rest().empty()) decoder.get(identity.layout.gauge_points);
-      if (!decoder.rest().empty()) decoder.get(identity.layout.dry_ends);
-      return identity;
-    }
-  }
-  if (contents.starts_with("quorra study, format ") ||
-      contents.starts_with("quorra identity, format 5\n") ||
-      contents.starts_with("quorra identity, format 6\n")) {
-    throw UserError(
-        fmt::format("the study in {} was made by an earlier version of Quorra, whose files this "
-                    "one cannot use.\n"
-                    "  Nothing was changed. Finish or export it with that version. Its maps.nc "
-                    "needs no Quorra.",
-                    path.string()));
-  }
+  if (auto identity = parse_identity_file(must_read(path, Entry::kIdentity), path))
+    return *identity;
   refuse_without(path, Entry::kIdentity, "damaged, or from another version of Quorra");
 }
 

@@ -30,6 +30,7 @@ places.wall.cells = 2
 fields.depth.tolerance = 1
 fields.speed = {missing = 0, time.times = [1, 2]}
 fields.spare = {}
+fields.binned = {absolute_error = 1, units = 'm/s'}
 fields.twice.expression = '2 * depth'
 fields.volume.total = 'cell_area * depth'
 fields.arrival = {derive = 'arrival_time', from = 'twice', above = 1}
@@ -82,6 +83,8 @@ const Names kEditable = {"runs.count = 800",
                          "fields.depth.sampling_error = true",
                          "fields.depth.wet_share = 0.5",
                          "fields.depth.tolerance = 2",
+                         "fields.binned.expected_range = [0, 9]",
+                         "fields.binned.confirm_relative_error = true",
                          "fields.depth.weighted = false",
                          "fields.depth.low_is_worse = true",
                          "mesh.units = 'ft'",
@@ -116,6 +119,8 @@ const Names kFixed = {"name = 'b'",
                       "fields.depth.moments = true",
                       "fields.depth.sensitivity = true",
                       "fields.spare.tolerance = 1",
+                      "fields.binned.absolute_error = 2",
+                      "fields.binned.relative_error = 0.1",
                       "fields.spare.place = 'wall'",
                       "fields.spare.steps = 3",
                       "fields.speed.missing = 1",
