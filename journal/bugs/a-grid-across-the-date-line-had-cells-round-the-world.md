@@ -11,9 +11,10 @@ A global or polar mesh had the same streaks, and `cell_x` was near 0 for cells o
   The part of a cell that passes the raster's edge is painted at the other end.
 - The feed shifts its longitudes by whole turns to those of the study's mesh. If the seam runs through any cell, it also compares them cell by cell,
   since such a cell's width of nearly 360 degrees made the fingerprint's tolerance very loose.
+- `/v1/mesh` unwraps its longitudes and places its centres as an export does, so a running study gives the same `cell_x` as `maps.nc`.
 
 **Weighed.** A fingerprint made from the true centres would be simpler, but stored studies would no longer recognise their meshes.
 
-**Not covered.** Sides are straight in longitude and latitude, which distorts the few cells next to a pole. XDMF still shows a global mesh's cells on the seam as streaks, and the page does so for any listed cell that the seam runs through.
+**Not covered.** Sides are straight in longitude and latitude, which distorts the few cells next to a pole. XDMF and the page still show a global mesh's cells on the seam as streaks.
 
 **Tests.** `tests/system/test_meshes_on_the_globe.py`.

@@ -8,6 +8,7 @@ import pytest
 import xarray
 from osgeo import gdal, ogr
 
+import quorra
 from support.cluster import QUORRA, Cluster, MakeCluster
 from support.exports import export
 from system.test_feed_preview import preview
@@ -90,6 +91,8 @@ def test_a_grid_round_a_pole_has_each_cell_in_its_place(
     maps = xarray.load_dataset(cluster.dir / "maps.nc")
     assert maps.depth_values_at_gauges.item() == (27 if size == 8 else 24)
     assert (abs(wrapped(maps.cell_x.values - x.ravel()))[abs(y.ravel()) < 88] < 10).all()
+    with quorra.open(cluster.up().dir) as live:
+        assert np.allclose(live.cell_x.values, maps.cell_x.values)
 
 
 def belt(west: float) -> tuple[Any, Any, Any]:
