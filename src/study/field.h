@@ -43,6 +43,10 @@ struct Source {
   std::vector<double> times;         // of its steps, if a field that is a time is derived from it
   QUORRA_FIELDS(name, place, steps, missing, fill_value, times)
   Rule rule;  // see rules.h
+  // What a run counts as having sent for the cells that it does not attach. Off because missing
+  // cells usually mean that a run is broken. Set it if each run reaches a small part of the domain.
+  // It is encoded apart from the rest. See journal/footprints.md.
+  std::optional<double> outside;
 
   bool is_sent() const { return !rule.formula; }
   bool may_end_early() const { return rule.after_end || rule.holds_last; }
