@@ -45,8 +45,11 @@ endif()
 
 if(QUORRA_LIBRARY_ONLY)
   # Of the rest, the library uses only the headers.
-  add_library(quorra_estimator STATIC src/estimator/moments/regression.cpp)
-  target_link_libraries(quorra_estimator PUBLIC quorra_platform_base)
+  set(sources moments/regression.cpp kept_series.cpp binned/encoder.cpp binned/parts.cpp
+              binned/scale.cpp binned/strip_codes.cpp)
+  list(TRANSFORM sources PREPEND src/estimator/)
+  add_library(quorra_estimator STATIC ${sources})
+  target_link_libraries(quorra_estimator PUBLIC quorra_platform_base fmt::fmt PkgConfig::hwy)
   foreach(module platform/base platform/env platform/os study study/directory study/sampling
           protocol/ledger protocol/wire client client/standalone client/transport)
     add_subdirectory(src/${module})

@@ -18,3 +18,8 @@ endif()
 set_source_files_properties(stated/slotted.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
 set_source_files_properties(packed/sketch.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
 set_source_files_properties(moments/moments.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
+
+# Their loops over a block's vectors must be unrolled, so that those stay in registers.
+if(NOT kernel_options MATCHES "-O0")
+  set_source_files_properties(binned/counter.cpp binned/encoder.cpp PROPERTIES COMPILE_OPTIONS -O3)
+endif()

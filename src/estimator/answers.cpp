@@ -1,48 +1,16 @@
 #include "estimator/answers.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 #include <cstring>
 
-#include "estimator/accuracy.h"
+#include "estimator/answer_rules.h"
 #include "estimator/keys.h"
 #include "estimator/shore.h"
 #include "estimator/stated/promise.h"
 
 namespace quorra::estimator {
 namespace {
-
-// Fewer float32 steps than this between the extremes, and rounding alone can cost a percentile
-// point of rank error.
-constexpr int kFewestStepsToResolve = 256;
-
-void check(const Statistic& statistic) {
-  const double argument = statistic.argument;
-  switch (statistic.kind) {
-    case Statistic::Kind::kPercentile:
-      if (argument >= 0 && argument <= 100) return;
-      throw UserError(
-          fmt::format("there is no percentile {}. Ask for one from 0 to 100.", argument));
-    case Statistic::Kind::kMinimum:
-    case Statistic::Kind::kMaximum:
-      return;
-    case Statistic::Kind::kExceedance:
-      if (std::isfinite(argument)) return;
-      throw UserError(fmt::format("{} is not a threshold. Ask about a finite value.", argument));
-    default:
-      throw UserError("the question names a statistic that the field does not keep.");
-  }
-}
-
-void check(const MapQuestion& question) {
-  for (const Statistic& statistic : question.statistics) check(statistic);
-  for (const Plane plane : question.planes) {
-    if (plane > Plane::kRankErrorBound) throw UserError("the question names an unknown plane.");
-  }
-  if (question.stride == 0) throw UserError("a stride of 0 selects no cells. Use 1 or more.");
-}
 
 template <class Real>
 class Answerer {
@@ -110,7 +78,8 @@ class Answerer {
   }
 
   void answer(const State& state, const MapQuestion& question, Bytes& out) const {
-    check(question);
+    for (const Statistic& statistic : question.statistics) check_ranked(statistic);
+    check_planes_and_stride(question);
     const uint64_t stride = question.stride;
     const auto [in_bundle, count] = cells_asked(question, state.bundle);
     if (count == 0) return;
@@ -141,7 +110,7 @@ class Answerer {
   }
 
   void answer(const State& state, const AccuracyQuestion& question, Bytes& out) const {
-    if (question.stride == 0) throw UserError("a stride of 0 selects no tiles. Use 1 or more.");
+    check_stride(question);
     AccuracySummary summary{.guaranteed = spec_.kind != EstimatorKind::kCompact};
     std::vector<Statistic> statistics;
     for (const double percentile : spec_.percentiles) {
@@ -153,7 +122,7 @@ class Answerer {
     if (state.runs > 0) {
       const auto plans = plans_for(statistics, state.runs, question.rounded);
       tally_bounds(state, plans, question.stride, summary);
-      tally_measured(state, plans, summary);
+      tally_kept(state, plans, summary);
       summary.overflowed_series =
           overflows(state.bundle, state.whole.settled()) ? state.slab.cells : 0;
     }
@@ -172,19 +141,12 @@ class Answerer {
       summary.series += cells;
       for (size_t lane = 0; lane < cells; ++lane) {
         const auto low = to_key(minimum[lane]), high = to_key(maximum[lane]);
-        summary.unresolved_series +=
-            plans[0].rounded && low < high && high < low + kFewestStepsToResolve;
+        summary.unresolved_series += plans[0].rounded && has_few_floats(low, high);
         for (size_t i = 0; i < summary.percentiles.size(); ++i) {
           const Real bound = readings[i][size_t(Plane::kRankErrorBound)][lane];
           PercentileAccuracy& one = summary.percentiles[i];
-          if (bound == kAtResolution<Real>) {
-            ++one.at_resolution;
-            continue;
-          }
-          if (one.bound.count == 0 || bound > one.bound.worst) {
-            one.worst = {state.slab.step, state.slab.first_cell + tile * kTileCells + lane};
-          }
-          one.bound.add(bound);
+          tally_bound(bound, {state.slab.step, state.slab.first_cell + tile * kTileCells + lane},
+                      one);
           one.outside +=
               spec_.kind == EstimatorKind::kStated && is_outside(bound, spec_.stated.errors[i]);
         }
@@ -192,8 +154,8 @@ class Answerer {
     }
   }
 
-  void tally_measured(const State& state, std::span<const StatisticPlan<Real>> plans,
-                      AccuracySummary& summary) const {
+  void tally_kept(const State& state, std::span<const StatisticPlan<Real>> plans,
+                  AccuracySummary& summary) const {
     std::vector<TileReading<Real>> readings(plans.size());
     for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
       std::ranges::sort(series.values);
@@ -201,11 +163,8 @@ class Answerer {
       read(state, cell - cell % kTileCells, 1, cell % kTileCells + 1, plans, readings);
       for (size_t i = 0; i < summary.percentiles.size(); ++i) {
         const auto plane = [&](Plane p) { return readings[i][size_t(p)][cell % kTileCells]; };
-        const double percentile = summary.percentiles[i].percentile;
-        const double exact = exact_quantile(series.values, percentile);
-        summary.broken_intervals += exact < plane(Plane::kLower) || exact > plane(Plane::kUpper);
-        summary.percentiles[i].measured.add(
-            rank_error(series.values, percentile, plane(Plane::kEstimate)));
+        tally_measured(series.values, plane(Plane::kEstimate), plane(Plane::kLower),
+                       plane(Plane::kUpper), i, summary);
       }
     }
   }
@@ -215,15 +174,8 @@ class Answerer {
   }
 
   void answer(const State& state, const ConfidenceQuestion& question, Bytes& out) const {
-    const std::vector<uint32_t> left_out = question.left_out.value_or(std::vector<uint32_t>());
-    const auto exist = [&](ConfidenceRanks two) {
-      return std::max(two.lower, two.upper) + left_out.size() <= state.runs ||
-             state.slab.cells == 0;
-    };
-    if (question.ranks.size() != spec_.percentiles.size() ||
-        !std::ranges::all_of(question.ranks, exist)) {
-      throw UserError("the question's ranks do not fit the study.");
-    }
+    // A slab without cells may have a state without runs.
+    check_ranks(question, spec_.percentiles.size(), state.slab.cells > 0 ? state.runs : UINT64_MAX);
     std::vector<Statistic> statistics;
     for (const double p : spec_.percentiles)
       statistics.push_back({Statistic::Kind::kPercentile, p});
@@ -233,18 +185,14 @@ class Answerer {
     for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
       auto& [cell, values] = series;
       if (!kept_.is_sampled(cell, state.slab.step)) continue;
-      series.leave_out(left_out);
-      std::ranges::sort(values);
-      if (values.empty() || values.front() == values.back()) continue;
+      if (!sort_for_confidence(question, series)) continue;
       read(state, cell - state.slab.first_cell - cell % kTileCells, 1, cell % kTileCells + 1, plans,
            readings);
-      for (size_t i = 0; const auto [lower, upper] : question.ranks) {
-        found.push_back({lower > 0 ? values[lower - 1] : -INFINITY,
-                         question.left_out
-                             ? exact_quantile(values, spec_.percentiles[i])
-                             : readings[i][size_t(Plane::kEstimate)][cell % kTileCells],
-                         upper > 0 ? values[upper - 1] : INFINITY});
-        ++i;
+      for (size_t i = 0; i < plans.size(); ++i) {
+        const double estimate = question.left_out
+                                    ? exact_quantile(values, spec_.percentiles[i])
+                                    : readings[i][size_t(Plane::kEstimate)][cell % kTileCells];
+        found.push_back(confidence_of(values, question.ranks[i], estimate));
       }
     }
     Encoder(out).put(found);
@@ -280,14 +228,6 @@ class Answerer {
 };
 
 }  // namespace
-
-void KeptSeries::leave_out(std::span<const uint32_t> ascending_places) {
-  size_t kept = 0;
-  for (size_t place = 0; place < values.size(); ++place) {
-    if (!std::ranges::binary_search(ascending_places, place)) values[kept++] = values[place];
-  }
-  values.resize(kept);
-}
 
 CellsAsked cells_asked(const MapQuestion& question, const Slab& slab) {
   const uint64_t stride = question.stride;

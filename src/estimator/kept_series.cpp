@@ -4,18 +4,7 @@
 #include <array>
 #include <cmath>
 
-#include "estimator/sketch.h"
-#include "estimator/stated/promise.h"
-
 namespace quorra::estimator {
-
-uint64_t most_gauges(const EstimatorSpec& spec, uint64_t cells) {
-  const size_t series_bytes = spec.kind == EstimatorKind::kStated
-                                  ? stated::Promise(spec).slotted_bytes(sizeof(float))
-                                  : make_tiled_sketch<float>(spec)->bytes_per_series();
-  const double values = (0.01 - kSampleShare) * cells * series_bytes / sizeof(float);
-  return std::max<uint64_t>(64, values / std::max(spec.planned_runs, 1u));
-}
 
 KeptCells::KeptCells(const EstimatorSpec& spec, Precision precision, size_t bytes_per_series)
     : seed_(spec.seed), gauges_(spec.gauges) {

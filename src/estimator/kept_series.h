@@ -5,7 +5,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "estimator/estimator.h"
+#include "estimator/slab.h"
+#include "estimator/spec.h"
 
 namespace quorra::estimator {
 

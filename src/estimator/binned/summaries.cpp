@@ -1,0 +1,254 @@
+#include "estimator/binned/summaries.h"
+
+#include <utility>
+
+#include "estimator/answer_rules.h"
+#include "estimator/binned/counter.h"
+#include "estimator/binned/kept_values.h"
+#include "estimator/binned/ranked.h"
+#include "estimator/binned/summary_bytes.h"
+
+namespace quorra::estimator::binned {
+namespace {
+
+uint32_t runs_of(const History& history) { return history.counted + history.later; }
+
+bool is_dry(const History& history, uint32_t step) {
+  return history.summaries[step].empty() &&
+         std::ranges::all_of(history.wet, [&](const auto& run) { return run.codes[step].empty(); });
+}
+
+// Those of `steps` at which some run is wet.
+StepSet wet_steps(const History& history, StepSet steps) {
+  for (uint32_t step = 0; step < kChainSteps; ++step) {
+    if (steps[step] && is_dry(history, step)) steps.reset(step);
+  }
+  return steps;
+}
+
+void for_each_step(StepSet steps, auto visit) {
+  for (uint32_t step = 0; step < kChainSteps; ++step) {
+    if (steps[step]) visit(step);
+  }
+}
+
+// Whether an AccuracyQuestion examines this cell of the mesh.
+bool is_examined(uint64_t cell, uint32_t stride) { return cell / kTileCells % stride == 0; }
+
+template <class Real>
+class FieldSummaries final : public Summaries {
+ public:
+  explicit FieldSummaries(const Spec& spec)
+      : percentiles_(spec.options.percentiles),
+        scale_(spec),
+        dry_(to_value<Real>(scale_.dry())),
+        dry_place_(scale_.place_of(scale_.dry())),
+        kept_(kept_cells_of(spec)),
+        format_{kept_, spec.precision} {}
+
+  bool needs_run_ids() const override { return false; }
+
+  void count(const History& history, StepSet steps, ByStep<Bytes>& summaries) const override {
+    const StepSet wet = wet_steps(history, steps);
+    ByStep<Bytes> histograms, counted;  // the history may be a view of `summaries`
+    if (wet.any()) {
+      const auto counter = make_counter(history, wet, format_);
+      for (uint32_t block = 0; block < blocks_in(history.strip.cells); ++block) {
+        for_each_step(wet, [&](uint32_t step) {
+          counter->go_to(block, step);
+          counter->write(histograms[step]);
+        });
+      }
+    }
+    for_each_step(wet, [&](uint32_t step) {
+      SummaryPieces{kept_values(history, step, format_, dry_bytes()), histograms[step]}.write(
+          counted[step]);
+    });
+    for_each_step(steps, [&](uint32_t step) { summaries[step] = std::move(counted[step]); });
+  }
+
+  void check(const Question& question, uint32_t runs) const override {
+    if (const auto* map = std::get_if<MapQuestion>(&question)) {
+      for (const Statistic& statistic : map->statistics) check_ranked(statistic);
+      check_planes_and_stride(*map);
+    } else if (const auto* accuracy = std::get_if<AccuracyQuestion>(&question)) {
+      check_stride(*accuracy);
+    } else if (const auto* confidence = std::get_if<ConfidenceQuestion>(&question)) {
+      check_ranks(*confidence, percentiles_.size(), runs);
+    }
+  }
+
+  void map(const History& history, StepSet steps, const MapQuestion& question,
+           std::span<const uint16_t> cells, Bytes& out) const override {
+    const size_t plane_bytes = cells.size() * sizeof(Real);
+    const size_t step_bytes = question.statistics.size() * question.planes.size() * plane_bytes;
+    if (step_bytes == 0) return;
+    ByStep<size_t> starts{};
+    size_t end = out.size();
+    for_each_step(steps,
+                  [&](uint32_t step) { starts[step] = std::exchange(end, end + step_bytes); });
+    out.resize(end);
+
+    const uint32_t runs = runs_of(history);
+    const auto statistics = ranked(question.statistics, runs, question.rounded);
+    // Gives so many consecutive cells the figures of one histogram.
+    const auto put = [&](uint32_t step, size_t first, size_t count, const Histogram& histogram) {
+      std::byte* plane_start = &out[starts[step] + first * sizeof(Real)];
+      for (const RankedStatistic<Real>& statistic : statistics) {
+        const Reading<Real> reading = runs > 0 ? statistic.read(histogram) : kNoReading;
+        for (const Plane plane : question.planes) {
+          for (size_t i = 0; i < count; ++i)
+            std::memcpy(plane_start + i * sizeof(Real), &reading[size_t(plane)], sizeof(Real));
+          plane_start += plane_bytes;
+        }
+      }
+    };
+    const StepSet wet = wet_steps(history, steps);
+    for_each_step(steps & ~wet, [&](uint32_t step) {
+      put(step, 0, cells.size(), {{}, runs, dry_place_});
+    });
+    for_each_histogram(history, wet, cells,
+                       [&](uint32_t step, size_t index, const Histogram& histogram) {
+                         put(step, index, 1, histogram);
+                       });
+  }
+
+  bool concerns(const Question& question, const Strip& strip, uint32_t step) const override {
+    const auto keeps = [&](auto is_wanted) {
+      return std::ranges::any_of(format_.kept_in(strip, step),
+                                 [&](uint32_t cell) { return is_wanted(strip.first_cell + cell); });
+    };
+    if (const auto* accuracy = std::get_if<AccuracyQuestion>(&question))
+      return !examined_or_kept(strip, step, accuracy->stride).empty();
+    if (const auto* kept = std::get_if<KeptQuestion>(&question))
+      return keeps(
+          [&](uint64_t cell) { return cell >= kept->first_cell && cell < kept->end_cell; });
+    if (std::holds_alternative<ConfidenceQuestion>(question))
+      return keeps([&](uint64_t cell) { return kept_.is_sampled(cell, strip.first_step + step); });
+    const auto& map = std::get<MapQuestion>(question);
+    return map.first_cell < strip.first_cell + strip.cells && map.end_cell > strip.first_cell;
+  }
+
+  void add(const History& history, uint32_t step, const AccuracyQuestion& question,
+           AccuracySummary& answer) const override {
+    AccuracySummary summary;
+    std::vector<Statistic> asked;
+    for (const double percentile : percentiles_) {
+      summary.percentiles.push_back({.percentile = percentile});
+      asked.push_back({Statistic::Kind::kPercentile, percentile});
+    }
+    if (runs_of(history) == 0) return answer.merge(summary);
+
+    const auto statistics = ranked(asked, runs_of(history), question.rounded);
+    std::vector<KeptSeries> kept = all_kept(history, step);
+    for (KeptSeries& series : kept) std::ranges::sort(series.values);
+    const std::vector<uint16_t> cells = examined_or_kept(history.strip, step, question.stride);
+    const auto tally = [&](uint32_t, size_t index, const Histogram& histogram) {
+      const SeriesPlace place{history.strip.first_step + step,
+                              history.strip.first_cell + cells[index]};
+      const bool examined = is_examined(place.cell, question.stride);
+      summary.series += examined;
+      summary.unresolved_series +=
+          examined && question.rounded && is_unresolved(histogram, runs_of(history));
+      const auto series = std::ranges::find(kept, place.cell, &KeptSeries::cell);
+      for (size_t i = 0; i < statistics.size(); ++i) {
+        const auto [estimate, lower, upper, bound] = statistics[i].read(histogram);
+        if (examined) tally_bound(bound, place, summary.percentiles[i]);
+        if (series != kept.end())
+          tally_measured(series->values, estimate, lower, upper, i, summary);
+      }
+    };
+    for_each_histogram(history, StepSet().set(step), cells, tally);
+    answer.merge(summary);
+  }
+
+  void add(const History& history, uint32_t step, const KeptQuestion& question,
+           std::vector<KeptSeries>& answer) const override {
+    std::ranges::move(
+        kept_series(history, step, format_, dry_bytes(), question.first_cell, question.end_cell),
+        std::back_inserter(answer));
+  }
+
+  // A map's estimate is the centre of the exact percentile's bin, so this needs no histogram.
+  void add(const History& history, uint32_t step, const ConfidenceQuestion& question,
+           std::vector<Confidence>& answer) const override {
+    for (KeptSeries& series : all_kept(history, step)) {
+      if (!kept_.is_sampled(series.cell, history.strip.first_step + step)) continue;
+      if (!sort_for_confidence(question, series)) continue;
+      for (size_t i = 0; i < percentiles_.size(); ++i) {
+        const auto exact = static_cast<Real>(exact_quantile(series.values, percentiles_[i]));
+        answer.push_back(
+            confidence_of(series.values, question.ranks[i], scale_.bin_of(to_key(exact)).centre()));
+      }
+    }
+  }
+
+ private:
+  static constexpr Real kNaN = std::numeric_limits<Real>::quiet_NaN();
+  static constexpr Reading<Real> kNoReading = {kNaN, kNaN, kNaN, kNaN};
+
+  ByteView dry_bytes() const { return std::as_bytes(std::span(&dry_, 1)); }
+
+  std::vector<KeptSeries> all_kept(const History& history, uint32_t step) const {
+    return kept_series(history, step, format_, dry_bytes(), 0, UINT64_MAX);
+  }
+
+  std::vector<RankedStatistic<Real>> ranked(std::span<const Statistic> statistics, uint32_t runs,
+                                            bool rounded) const {
+    std::vector<RankedStatistic<Real>> all;
+    for (const Statistic& statistic : statistics)
+      all.emplace_back(scale_, statistic, std::max(runs, 1u), rounded);
+    return all;
+  }
+
+  std::vector<uint16_t> examined_or_kept(const Strip& strip, uint32_t step, uint32_t stride) const {
+    const std::vector<uint32_t> kept = format_.kept_in(strip, step);
+    std::vector<uint16_t> cells;
+    for (uint32_t cell = 0; cell < strip.cells; ++cell) {
+      if (is_examined(strip.first_cell + cell, stride) || std::ranges::binary_search(kept, cell))
+        cells.push_back(cell);
+    }
+    return cells;
+  }
+
+  // Whether it is float32, and not the bins, that hides how the series varies.
+  bool is_unresolved(const Histogram& histogram, uint32_t runs) const {
+    const Bin<Real> low = scale_.bin(histogram.at(1).code);
+    const Bin<Real> high = scale_.bin(histogram.at(runs).code);
+    return kNarrowed<Real> && low.first == low.last && high.first == high.last &&
+           has_few_floats(low.first, high.last);
+  }
+
+  // Calls visit(step, index in `cells`, histogram).
+  void for_each_histogram(const History& history, StepSet steps, std::span<const uint16_t> cells,
+                          auto visit) const {
+    if (steps.none()) return;
+    const auto counter = make_counter(history, steps, format_);
+    for (size_t first = 0, end = 0; first < cells.size(); first = end) {
+      const uint32_t block = cells[first] / kBlockCells;
+      while (end < cells.size() && cells[end] / kBlockCells == block) ++end;
+      for_each_step(steps, [&](uint32_t step) {
+        counter->go_to(block, step);
+        const ByLane<WetCounts>& counts = counter->read();
+        for (size_t i = first; i < end; ++i)
+          visit(step, i, Histogram(counts[cells[i] % kBlockCells], runs_of(history), dry_place_));
+      });
+    }
+  }
+
+  std::vector<double> percentiles_;
+  Scale<Real> scale_;
+  Real dry_;
+  Code dry_place_;
+  KeptCells kept_;
+  StripFormat format_;
+};
+
+}  // namespace
+
+std::unique_ptr<const Summaries> make_summaries(const Spec& spec) {
+  if (spec.precision == Precision::kFloat64) return std::make_unique<FieldSummaries<double>>(spec);
+  return std::make_unique<FieldSummaries<float>>(spec);
+}
+
+}  // namespace quorra::estimator::binned

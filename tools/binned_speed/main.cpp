@@ -1,0 +1,266 @@
+// Times one thread of a binned field's arithmetic alone, for one chain of one shard, and measures
+// its bytes. It makes the calls that the solver's library and a rank would. With the default sizes,
+// the log does not fit in a core's own caches.
+#include <fmt/format.h>
+#include <hwy/targets.h>
+
+#include <CLI/CLI.hpp>
+#include <ctime>
+#include <fstream>
+#include <numeric>
+#include <random>
+
+#include "estimator/binned/parts.h"
+#include "estimator/binned/summaries.h"
+#include "synthetic/ensemble.h"
+
+namespace quorra::estimator::binned {
+namespace {
+
+struct Options {
+  std::string family = "normal", recording, target;
+  ErrorInUnits error{0.01};
+  bool float64 = false, renumber = false, diverge = false;
+  uint32_t cells = 7 * kStripCells, runs = 2048, batch = 256, later = 128, step_gap = 1, inputs = 0;
+};
+
+// Its values, in the field's precision, for one run and step.
+class Solver {
+ public:
+  explicit Solver(const Options& options) : options_(options), ids_(options.cells) {
+    std::iota(ids_.begin(), ids_.end(), 0);
+    if (options.renumber) std::ranges::shuffle(ids_, std::mt19937(1));
+    ensemble_ = {
+        .family = synthetic::Family(std::ranges::find(synthetic::kFamilyNames, options.family) -
+                                    synthetic::kFamilyNames.begin()),
+        .steps = 120,
+        .cells = options.cells,
+        .columns = synthetic::default_columns(options.cells)};
+    if (options.recording.empty()) return;
+    std::ifstream file(options.recording, std::ios::binary);
+    file.exceptions(std::ios::failbit);
+    file.read(reinterpret_cast<char*>(&shape_), sizeof shape_);
+    recorded_.resize(size_t{shape_.runs} * shape_.steps * shape_.cells);
+    file.read(reinterpret_cast<char*>(recorded_.data()), std::ssize(recorded_) * 4);
+  }
+
+  const std::byte* values(uint32_t run, uint32_t step) {
+    wide_.resize(ids_.size());
+    if (recorded_.empty()) {
+      ensemble_.generate(run, 0, (48 + step * options_.step_gap) % 120, ids_, wide_.data());
+    } else {
+      blend(run, (shape_.steps / 2 + step * options_.step_gap) % shape_.steps);
+    }
+    if (options_.diverge && run % 100 == 7) {
+      for (double& value : wide_) value *= 1e20;
+    }
+    narrow_.assign(wide_.begin(), wide_.end());
+    return options_.float64 ? std::as_bytes(std::span(wide_)).data()
+                            : std::as_bytes(std::span(narrow_)).data();
+  }
+
+ private:
+  // Each run lies between two of the recording's.
+  void blend(uint32_t run, uint32_t step) {
+    std::mt19937 random(run);
+    const size_t one = random() % shape_.runs;
+    const size_t other = (one + 1 + random() % (shape_.runs - 1)) % shape_.runs;
+    const double share = 0x1p-33 * static_cast<double>(random());
+    for (size_t i = 0; i < ids_.size(); ++i) {
+      const auto of = [&](size_t which) {
+        return recorded_[(which * shape_.steps + step) * shape_.cells + ids_[i] % shape_.cells];
+      };
+      wide_[i] = std::lerp(of(one), of(other), share);
+    }
+  }
+
+  const Options& options_;
+  std::vector<uint64_t> ids_;
+  synthetic::Ensemble ensemble_;
+  struct {
+    uint32_t runs, steps, cells;
+  } shape_{};
+  std::vector<float> recorded_, narrow_;
+  std::vector<double> wide_;
+};
+
+struct Stopwatch {
+  static double now() {
+    timespec time;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1e9 * static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec);
+  }
+  void time(double amount, auto work) {
+    const double start = now();
+    work();
+    each.push_back((now() - start) / amount);
+  }
+  // Other programs disturb this less than they do the mean.
+  double median() {
+    std::ranges::sort(each);
+    return each.empty() ? NAN : each[each.size() / 2];
+  }
+
+  std::vector<double> each;
+};
+
+class Trial {
+ public:
+  explicit Trial(const Options& options) : options_(options), solver_(options) {
+    Spec spec{options.error, options.float64 ? Precision::kFloat64 : Precision::kFloat32};
+    spec.options.planned_runs = options.runs;
+    spec.options.moments = true;
+    for (uint32_t input = 0; input < options.inputs; ++input)
+      spec.options.inputs.emplace_back(
+          [input](uint32_t run) { return run * (40503 + 998 * input); });
+    codec_ = make_part_codec(spec);
+    summaries_ = make_summaries(spec);
+  }
+
+  void run() {
+    for (uint32_t run = 0; run < options_.runs; ++run) {
+      add(run);
+      if (ids_.size() == options_.later) map_each_step();
+      if (ids_.size() == options_.batch) count();
+    }
+    size_t summary_bytes = 0;
+    for (const Held& held : strips_) {
+      for (const Bytes& summary : held.summaries) summary_bytes += summary.size();
+    }
+    const double series = double{kChainSteps} * options_.cells;
+    fmt::print(
+        "bytes: part {:.3f} a value, summary {:.1f} a series | ns a value: encode {:.2f}, "
+        "check {:.3f}, count {:.2f} | ns a cell: map {:.0f}, mean {:.0f} | us: one cell {:.0f}\n",
+        part_bytes_ / series / options_.runs, summary_bytes / series, encoding_.median(),
+        checking_.median(), counting_.median(), mapping_.median(), averaging_.median(),
+        one_cell_.median());
+  }
+
+ private:
+  struct Held {
+    ByStep<Bytes> summaries;
+    std::vector<History::WetRun> wet;
+  };
+
+  void add(uint32_t run) {
+    ByStep<Bytes> values;
+    const size_t bytes = size_t{options_.cells} * (options_.float64 ? 8 : 4);
+    ByStep<Bytes>& parts = log_.emplace_back();
+    for (uint32_t step = 0; step < kChainSteps; ++step) {
+      const std::byte* const own = solver_.values(run, step);
+      values[step].assign(own, own + bytes);
+      parts[step].resize(bytes / 2), parts[step].clear();  // so that its pages exist
+    }
+    const double amount = double{kChainSteps} * options_.cells;
+    encoding_.time(amount, [&] {
+      const auto encoder = codec_->encoder(true);
+      const CellSpan all{0, options_.cells};
+      for (uint32_t step = 0; step < kChainSteps; ++step)
+        encoder->encode({0, options_.cells, step}, {&all, 1}, values[step].data(), parts[step]);
+    });
+    checking_.time(amount, [&] {
+      for (uint32_t step = 0; step < kChainSteps; ++step)
+        codec_->check({0, options_.cells, step}, parts[step]);
+    });
+    const auto place = static_cast<uint32_t>(ids_.size());
+    for (uint32_t step = 0; step < kChainSteps; ++step) {
+      part_bytes_ += parts[step].size();
+      parts[step].reserve(parts[step].size() + kReadSlack);
+      for_each_strip(parts[step], [&](uint64_t strip, ByteView codes) {
+        std::vector<History::WetRun>& wet = strips_[strip].wet;
+        if (wet.empty() || wet.back().place != place) wet.push_back({place});
+        wet.back().codes[step] = codes;
+      });
+    }
+    ids_.push_back(run);
+  }
+
+  History history(uint32_t strip) const {
+    const uint32_t first = strip * kStripCells;
+    History own{.strip = {first, std::min(options_.cells - first, kStripCells)},
+                .counted = counted_,
+                .later = static_cast<uint32_t>(ids_.size()),
+                .later_ids = ids_,
+                .wet = strips_[strip].wet};
+    std::ranges::copy(strips_[strip].summaries, own.summaries.begin());
+    return own;
+  }
+
+  void count() {
+    counting_.time(double{kChainSteps} * options_.cells * options_.batch, [&] {
+      for (uint32_t strip = 0; strip < strips_.size(); ++strip)
+        summaries_->count(history(strip), StepSet().set(), strips_[strip].summaries);
+    });
+    for (Held& held : strips_) {
+      held.wet.clear();
+      for (Bytes& summary : held.summaries) summary.reserve(summary.size() + kReadSlack);
+    }
+    counted_ += options_.batch;
+    ids_.clear(), log_.clear();
+  }
+
+  void map_each_step() {
+    MapQuestion percentiles{.planes = {Plane::kEstimate, Plane::kLower, Plane::kUpper}};
+    for (const double percentile : EstimatorSpec().percentiles)
+      percentiles.statistics.push_back({Statistic::Kind::kPercentile, percentile});
+    std::vector<uint16_t> cells(kStripCells);
+    std::iota(cells.begin(), cells.end(), 0);
+    Bytes out;
+    const auto each_step = [&](const MapQuestion& question) {
+      for (uint32_t step = 0; step < kChainSteps; ++step) {
+        for (uint32_t strip = 0; strip < strips_.size(); ++strip, out.clear()) {
+          const History own = history(strip);
+          summaries_->map(own, 1u << step, question, std::span(cells).first(own.strip.cells), out);
+        }
+      }
+    };
+    mapping_.time(double{kChainSteps} * options_.cells, [&] { each_step(percentiles); });
+    // MEAN
+    one_cell_.time(1e3, [&] {
+      const History own = history(0);
+      summaries_->map(own, StepSet().set(), percentiles, {&cells[own.strip.cells / 2], 1}, out);
+    });
+  }
+
+  const Options& options_;
+  Solver solver_;
+  std::unique_ptr<const PartCodec> codec_;
+  std::unique_ptr<const Summaries> summaries_;
+  std::vector<Held> strips_{strips_in(options_.cells)};
+  std::vector<ByStep<Bytes>> log_;
+  std::vector<uint32_t> ids_;
+  uint32_t counted_ = 0;
+  size_t part_bytes_ = 0;
+  Stopwatch encoding_, checking_, counting_, mapping_, averaging_, one_cell_;
+};
+
+}  // namespace
+}  // namespace quorra::estimator::binned
+
+int main(int argc, char** argv) {
+  quorra::estimator::binned::Options options;
+  CLI::App app("Times a binned field's arithmetic, in CPU time, and measures its bytes.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--family", options.family)->check(CLI::IsMember(quorra::synthetic::kFamilyNames));
+  app.add_option(
+         "--recording", options.recording,
+         "In place of a family: uint32 runs, steps and cells, then float32 values in that order")
+      ->check(CLI::ExistingFile);
+  app.add_option("--target", options.target, "An instruction set, such as AVX2 or SCALAR");
+  app.add_option("--absolute-error", options.error.absolute);
+  app.add_option("--relative-error", options.error.relative);
+  app.add_flag("--float64", options.float64);
+  app.add_flag("--renumber", options.renumber, "Shuffle the cells");
+  app.add_flag("--diverge", options.diverge, "Multiply one run in 100 by 1e20");
+  app.add_option("--cells", options.cells)->check(CLI::PositiveNumber);
+  app.add_option("--runs", options.runs);
+  app.add_option("--batch", options.batch, "The runs that are counted at once");
+  app.add_option("--later", options.later, "The runs since the last count, when maps are made");
+  app.add_option("--step-gap", options.step_gap, "Take only every so many steps");
+  app.add_option("--inputs", options.inputs, "For sensitivity");
+  CLI11_PARSE(app, argc, argv);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    if (options.target == hwy::TargetName(target)) hwy::SetSupportedTargetsForTest(target);
+  }
+  quorra::estimator::binned::Trial(options).run();
+}
