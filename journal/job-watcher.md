@@ -13,7 +13,7 @@ The launcher starts the command under `quorra --watch-job` if there are dead end
 A local job also has one if it searches, shares an input, or has a folder for results. The launcher's own mount says nothing of a compute node's.
 
 **Tripwires.** Each dead end leads through a second link, in a private folder of `/dev/shm`, which the watcher lays before the command starts. `finish`, and the watcher when the command ends, copy the fact of a use to the first link
-by setting its time of access outright, which `noatime` allows. From there on nothing is new. The listing of a folder is heard by inotify. The watchers of a node share the tripwires under `flock`, and the last
+by setting its time of access outright, which `noatime` allows. From there on nothing is new. The listing of a folder is heard by [dnotify or inotify](#a-full-node). The watchers of a node share the tripwires under `flock`, and the last
 removes them, with any that a killed watcher left. If the first rank finds neither tripwires nor a file system that records, its run is refused. The copying budget and the links to originals are gone.
 
 | Option | Verdict, by argument |
@@ -29,6 +29,21 @@ A signal for the watcher alone, as from `--signal=B:USR1`, must be passed on. On
 what it does not get itself within 0.2 s.
 
 Starting `true` took 63 ms under the watcher, and 4 ms without (medians of 30 alternating pairs, at a load of 130 on 32 cores; the worst were 347 and 20 ms).
+
+## A full node
+
+Each watcher took an inotify instance, of which a user has 128 on a node. Packed ranks each have a watcher, so a large node ran out, and its runs failed at `finish`. These were weighed by argument.
+
+| Option | Verdict |
+|---|---|
+| One instance for each job on a node | Single-core jobs still run out. |
+| One instance for the node, handed from watcher to watcher | Any watcher may read another job's event, and be killed before it has recorded it. Watches of killed jobs are never removed. |
+| fanotify | It has the same limit, and needs Linux 5.13 for an ordinary user. |
+| Do without, unless a script seems to search | A wildcard in a crowded folder would go unseen. |
+| **dnotify** | Chosen. It has no limit but descriptors. |
+
+dnotify also reports a read of a folder's entry as a listing. A canary is empty, so it is watched exactly, and most jobs on a cluster need no instance at all.
+Any other folder has inotify while there is an instance, and then dnotify, which errs only by repeating an attempt or asking for a name. An edited file still needs inotify. A queue that overflows now counts as a listing, where it used to be ignored.
 
 ## What a tester who had not written it found
 

@@ -180,7 +180,7 @@ What still goes unseen:
 - a walk that starts at a dead end without following it, if it is not the `find` on the job's `PATH`, such as `/usr/bin/find` beyond the places next to its script;
 - on a node without tripwires, another run's member of a series, or a place to which only unread code finds the way; and any use by a process that sends nothing, if the launcher does not know that the job has such a node.
 
-A look from outside has the opposite fault. `ls -lL` in a running attempt's directory makes the same calls as the run's own `os.path.exists`, and neither times of access nor inotify say who made them. To ignore it would let runs count without an input, so that attempt is repeated, uncharged.
+A look from outside has the opposite fault, and has [a page of its own](looks.md).
 
 ## What stays shared
 
@@ -194,5 +194,4 @@ These were weighed by argument. No mend of them was built.
 | Fault | Why it stays |
 |---|---|
 | A solver uses a rate from `design.table` | Its reading of the file does not show which columns it used. |
-| `ls -l` repeats a run | Neither times of access nor inotify say who looked. |
-| Jobs beyond the limit of inotify fail | Without it, a listing of a folder would go unseen, and the run could count without its input. |
+| `ls -lL` on the job's machine repeats a run | [Nothing says who followed a link](looks.md). |

@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/report/table.h"
+#include "launcher/run_logs.h"
 #include "launcher/templates.h"
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
@@ -59,6 +60,14 @@ json sampling_errors_of(const study::Study& study) {
                    {"confidence", intervals}});
   }
   return all;
+}
+
+// A counted run keeps two folders and its log, and a link for its script and each listed input.
+uint64_t inodes_of_runs(const study::RunsSpec& runs) {
+  if (runs.command.empty() || runs.remove_work_dirs) return 0;
+  const uint64_t own = 4 + runs.links.size() + runs.templates.size();
+  return runs.count > launcher::kMostRunsWithFolders && runs.templates.empty() ? 0
+                                                                               : own * runs.count;
 }
 
 json plan_of(const study::Study& study, const Options& options) {
@@ -133,6 +142,7 @@ json plan_of(const study::Study& study, const Options& options) {
           {"solver_rank_memory_bytes", needs.run / senders},
           {"flows", std::accumulate(flows.begin(), flows.end(), uint64_t{0}) * at_once},
           {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
+          {"run_inodes", inodes_of_runs(study.runs)},
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
           {"sampling_errors", sampling},
@@ -210,6 +220,10 @@ void print_plan(const study::Study& study, const Options& options, const json& p
     fmt::print(
         "  That is over runs.client_memory ({}), so the rest is spilled to the solver's disk.\n",
         readable_bytes(study.runs.client_memory));
+  }
+  if (!study.runs.command.empty()) {
+    fmt::print("Counted runs leave {} inodes, besides the files that they write.\n",
+               plan["run_inodes"] == 0 ? "almost no" : "about " + shown(plan["run_inodes"]));
   }
   Table errors = {{"percentile", "expected", "guaranteed"}};
   for (const json& one : plan["errors"]) {

@@ -29,6 +29,9 @@ struct RunWriter::Saved {
 };
 
 void RunWriter::write_save(int64_t checkpoint) {
+  const bool awaits_a_visit =
+      first() && config_.attempt.claim != 0 && study::first_visit_to(work_dir()) == 0;
+  group_.agree({});  // before any rank follows that link
   group_.agree(failure_of([&] {
     if (checkpoint < saves_->checkpoint()) {
       throw UserError(
@@ -49,6 +52,7 @@ void RunWriter::write_save(int64_t checkpoint) {
     if (config_.attempt.claim != 0)
       study::check_inputs_were_own(work_dir(), config_.claim_token, first());
   }));
+  if (awaits_a_visit) study::await_a_visit(work_dir());
   agree_on_files(
       [&] {
         std::vector<KeptSlab> slabs;

@@ -94,12 +94,13 @@ void Hints::add(const Hints& other) {
   fed.insert(other.fed.begin(), other.fed.end());
 }
 
-bool Hints::feed_from_a_container() const {
+bool Hints::use_a_container() const {
   const auto has = [&](const char* word) { return words.contains(word); };
-  return has("feed") &&
-         std::ranges::any_of(std::array{"apptainer", "docker", "podman", "singularity", "unshare"},
+  return std::ranges::any_of(std::array{"apptainer", "docker", "podman", "singularity", "unshare"},
                              has);
 }
+
+bool Hints::feed_from_a_container() const { return words.contains("feed") && use_a_container(); }
 
 bool Hints::feed(const std::filesystem::path& file) const {
   return (words.contains("feed") || words.contains("quorra.feed")) &&

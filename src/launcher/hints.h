@@ -28,6 +28,7 @@ struct Hints {
 
   static Hints of(std::string_view text, bool is_code);
   void add(const Hints& other);
+  bool use_a_container() const;
   // Then nothing of Quorra's runs where the solver does.
   bool feed_from_a_container() const;
   // From the batch system, or from git.

@@ -26,6 +26,7 @@ constexpr char kMarks[] = ".running";
 // on, and reads no BASH_ENV.
 constexpr char kTool[] = R"sh(#!/bin/bash -p
 set +p
+{ : >"${0%/*}/.searched"; } 2>/dev/null
 for start do [ -e "$start" ] && : "$start"/.quorra-walked/*; done
 words=("$@")
 [ "${0##*/}" != find ] || for at in "${!words[@]}"; do
@@ -42,10 +43,13 @@ constexpr std::array kPacked = {".gz",   ".tgz", ".z",    ".Z",   ".xz",  ".txz"
 
 }  // namespace
 
+bool is_packed(const fs::path& file) {
+  return std::ranges::count(kPacked, file.extension().native()) > 0;
+}
+
 bool may_be_unpacked(const study::UncopiedInputs& inputs) {
-  return std::ranges::any_of(inputs.dead_ends, [](const study::DeadEnd& dead_end) {
-    return std::ranges::count(kPacked, fs::path(dead_end.path).extension().native()) > 0;
-  });
+  return std::ranges::any_of(
+      inputs.dead_ends, [](const study::DeadEnd& dead_end) { return is_packed(dead_end.path); });
 }
 
 void add_tools(const fs::path& top, JobSpec& spec, bool is_guarded, bool with_unpackers) {

@@ -7,6 +7,9 @@
 
 namespace quorra::launcher {
 
+// By its name, as for gzip.
+bool is_packed(const std::filesystem::path& file);
+
 // Whether a dead end has the name of a compressed file.
 bool may_be_unpacked(const study::UncopiedInputs& inputs);
 // Gives the job a `find` that passes over no dead end unseen, and perhaps such a gzip, xz, bzip2

@@ -111,7 +111,8 @@ int run_watched(char** command) {
   while (!has_ended(child)) {
     ::poll(news.data(), news.size(), -1);
     if (tripwires) tripwires->attend();
-    const sigset_t waiting = note_waiting_signals();
+    sigset_t waiting = note_waiting_signals();
+    if (tripwires) sigdelset(&waiting, Tripwires::signal());
     const timespec at_once = {};
     const int number = ::sigtimedwait(&waiting, nullptr, &at_once);
     if (number > 0 && number != SIGCHLD) std::ignore = ::write(numbers[1], &number, sizeof number);

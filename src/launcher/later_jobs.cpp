@@ -8,6 +8,7 @@
 #include <set>
 
 #include "launcher/input_files.h"
+#include "launcher/job_tools.h"
 #include "launcher/large_inputs.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -181,6 +182,8 @@ class Carrier {
       fs::create_directory(reach(to), reach(from));
     } else if (type == fs::file_type::symlink) {
       fs::copy_symlink(reach(from), reach(to));
+    } else if (type == fs::file_type::regular && is_packed(path)) {
+      copy_input(from, to);  // gunzip would pass over a hard link
     } else if (::link(reach(from).c_str(), reach(to).c_str()) != 0 &&
                type == fs::file_type::regular) {
       copy_input(from, to);  // older BeeGFS links only within a folder

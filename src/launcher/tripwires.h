@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <map>
 
 #include "platform/os/descriptor.h"
@@ -26,14 +27,17 @@ class Tripwires {
   // Records what was tried, for the launcher.
   ~Tripwires();
 
-  // When either can be read, call attend(). They may be negative.
+  // The caller must have blocked this signal, and must leave it to attend().
+  static int signal() { return SIGRTMAX; }
+  // When that is pending, or either of these can be read, call attend(). They may be negative.
   int listings() const { return listings_.get(); }
   int questions() const { return questions_.get(); }
   void attend();
 
  private:
   void record_listings();
-  int watch(const std::filesystem::path& path, uint32_t events);
+  void watch(const study::DeadEnd& dead_end);
+  void mark(const study::DeadEnd& dead_end);
   void lay(const std::filesystem::path& place);
 
   std::filesystem::path work_dir_;
@@ -42,7 +46,8 @@ class Tripwires {
   Descriptor listings_;
   Descriptor questions_;
   bool has_news_ = false;
-  std::map<int, const study::DeadEnd*> folders_;
+  std::map<int, const study::DeadEnd*> by_watch_;                              // of inotify
+  std::map<int, std::pair<Descriptor, const study::DeadEnd*>> by_descriptor_;  // of dnotify
 };
 
 }  // namespace quorra::launcher

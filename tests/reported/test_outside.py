@@ -302,21 +302,13 @@ def test_no_run_counts_without_its_input_when_inotify_is_spent(tmp_path: Path) -
         apart = ["unshare", "--mount", "sh", "-c", script, str(cluster.home)]
         command = apart + cluster.command("run", cluster.study_file)
         done = subprocess.run(command, env=cluster.environment, capture_output=True, timeout=100)
-        assert done.returncode == int(TRIGGER), done.stderr
-        assert (b"whether it missed an input" in done.stdout + done.stderr) == TRIGGER, done.stderr
+        assert done.returncode == 1, done.stderr
+        assert b'links = [".rain"]' in done.stdout + done.stderr, done.stderr
         with netCDF4.Dataset(cluster.dir / "maps.nc") as maps:
-            counted = len(maps["run"])
-            assert counted == (0 if TRIGGER else 4)
-            assert counted == 0 or maps["depth_min"][:].min() == 7
+            assert len(maps["run"]) == 0
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
-@pytest.mark.xfail(
-    TRIGGER,
-    strict=True,
-    raises=AssertionError,
-    reason="each job needs an inotify instance of its own",
-)
 def test_a_sound_run_counts_when_inotify_is_spent(tmp_path: Path) -> None:
     runs = {"count": 1, "max_attempts": 1, "command": [sys.executable, "solver.py"]}
     with Cluster(tmp_path / "home", {"runs": runs}) as cluster:

@@ -12,7 +12,7 @@ def is_open(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@is_open("a dead end does not show who tried it")
+@is_open("a dead end does not show who followed it, as `ls -L` does")
 def test_a_look_at_a_running_attempt_does_not_repeat_it(make_cluster: MakeCluster) -> None:
     assert attempts_started(study_that_is_looked_at(make_cluster)) == [(0, 1), (1, 1)]
 

@@ -1,0 +1,68 @@
+"""A counted run leaves only its results and its log, and `quorra log` finds that."""
+
+import json
+import subprocess
+
+from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster, wait_until
+from system.test_work_dirs import study_of
+
+
+def planned_inodes(cluster: Cluster) -> int:
+    plan = subprocess.check_output([QUORRA, "plan", cluster.study_file, "--json"])
+    return int(json.loads(plan)["run_inodes"])
+
+
+def test_an_ordinary_study_keeps_each_log_in_its_work_directory(make_cluster: MakeCluster) -> None:
+    lines = "print('attempt', os.environ['QUORRA_ATTEMPT'], flush=True)\n"
+    lines += "assert run == 0 or os.environ['QUORRA_ATTEMPT'] == '2'\nsend(run)"
+    cluster = study_of(make_cluster, lines, max_attempts=2)
+    cluster.run()
+    left = {one.name for one in (cluster.dir / "runs/0/1").iterdir()}
+    assert left == {"solver.log", "solver.py", "case"}
+    assert [one.name for one in cluster.dir.glob("launcher/trees/*")] == ["1-1"]
+    assert cluster.quorra("log", "1").stdout == "attempt 2\n"
+    assert "AssertionError" in cluster.quorra("log", "1", "--attempt", "1").stdout
+    assert "run 2 has no log" in cluster.quorra("log", "2", check=False).stderr
+    assert planned_inodes(cluster) == 8
+
+
+# The first runs to start each do one of these. All others wait until the study is stopped.
+TAKES_A_TURN = """
+for turn in range(7):
+    try:
+        (home / "../turns" / str(turn)).symlink_to(str(run))
+        break
+    except FileExistsError:
+        pass
+else:
+    time.sleep(600)
+if turn == 0:
+    pathlib.Path("own").write_text("kept")
+print("x" * (2 << 20) if turn == 1 else "\\0" if turn == 2 else f"run {run}, attempt 1\\nis over")
+send(run)
+"""
+
+
+def test_a_large_study_gathers_small_logs(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, TAKES_A_TURN, count=10_001)
+    (turns := cluster.home / "../turns").mkdir()
+    running = cluster.start_run()
+    wait_until(lambda: len(list(turns.iterdir())) == 7, "seven runs to start")
+    runs = [str((turns / str(turn)).readlink()) for turn in range(7)]
+    wait_until(
+        lambda: not any((cluster.dir / "runs" / run).exists() for run in runs[3:])
+        and not any((cluster.dir / "runs" / run / "1").is_symlink() for run in runs[:3]),
+        "their folders to be cleared",
+    )
+    running.terminate()
+    running.wait(TIMEOUT_S)
+    assert (cluster.dir / "runs" / runs[0] / "1/own").read_text() == "kept"
+    assert all((cluster.dir / "runs" / run / "1/solver.log").exists() for run in runs[:3])
+    assert len(list(cluster.dir.glob("launcher/run-logs/*"))) == 1
+    (gathered,) = cluster.dir.glob("launcher/run-logs/*")
+    with gathered.open("a") as file:  # as a launcher that was killed would leave it
+        file.write(f"run {runs[3]}, attempt 1\nhalf")
+    for run in runs[3:]:
+        assert cluster.quorra("log", run).stdout == f"run {run}, attempt 1\nis over\n"
+    assert len(cluster.quorra("log", runs[1]).stdout) == (2 << 20) + 1
+    assert planned_inodes(cluster) == 0
