@@ -37,8 +37,7 @@ class AsyncTransport {
   std::optional<Directions> take_directions();
   bool has_directions() const { return has_directions_; }
 
-  // For senders. See Sender and Outbox. Unless the attempt is unbuffered, the kernel may read the
-  // values even after this object has gone: they must come from a SlabStore that outlives it.
+  // For senders. See Sender and Outbox.
   void start_sending(const wire::Routes& routes, Sender::Options options);
   void add(SlabValues slab, bool urgent);
   void follow(Directions directions);

@@ -19,10 +19,12 @@ struct AttachConfig {
   std::string notify;        // where the FinishNotice goes, or empty
   uint32_t claim_token = 0;  // of attempt.claim
   bool over_memory = false;  // the run must be spilled, or else be unbuffered
+  // Only its codes can take it over, so it is spilled only if they do, and is never unbuffered.
+  bool may_yet_fit = false;
   std::string timeline;
   std::string model;  // see study::kModelVariable
   QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify, claim_token, over_memory,
-                timeline, model)
+                may_yet_fit, timeline, model)
 };
 
 // Accepts null, and the options of any version of the header.

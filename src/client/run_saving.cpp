@@ -95,7 +95,10 @@ void RunWriter::read_save(int64_t& checkpoint) {
     if (!sends() || failure) continue;
     try {
       const KeptSlab& kept = saves_->slabs().at(slabs_sent_);
-      const Buffer values = store_->take(kept.dense_bytes);
+      const bool is_coded = layout().fields[layout().field_of(kept.slab)].error.has_value();
+      const Buffer values =
+          is_coded ? Buffer::allocate(kept.held_bytes) : store_->take(kept.held_bytes);
+      if (is_coded) store_->count(values.size());
       kept.copy(0, kept.parts, values.data());
       transport_->add({kept.slab, values, kept.starts}, config_.over_memory);
     } catch (const std::exception&) {

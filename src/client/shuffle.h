@@ -31,10 +31,10 @@ class Shuffle {
 
   // Begins a slab: takes this rank's values, and may fill some of its `block`.
   template <class From, class To>
-  std::optional<BadValue> pack(const From* values, To* block) {
+  std::optional<BadValue> pack(const From* values, To* block, Stores to_block = Stores::kStreamed) {
     const DefaultArithmetic arithmetic;
     To* const own = in_place_ ? block : values_in<To>(in_) + in_extents_[group_.rank()].offset;
-    const Stores stores = in_place_ ? Stores::kStreamed : Stores::kCached;
+    const Stores stores = in_place_ ? to_block : Stores::kCached;
     if (convert_in_order<To>(values)) {
       own_.copy(values_in<To>(converted_), own, stores);
       outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
@@ -70,10 +70,10 @@ class Shuffle {
 
   // Collective. Fills the rest of `block`.
   template <class T>
-  void complete(T* block) {
+  void complete(T* block, Stores to_block = Stores::kStreamed) {
     if (!exchanges_) return;
     exchange(sizeof(T), in_place_ ? block : values_in<T>(in_));
-    incoming_.copy(values_in<T>(in_), block, Stores::kStreamed);
+    incoming_.copy(values_in<T>(in_), block, to_block);
   }
 
  private:

@@ -15,8 +15,10 @@ size_t round_up(size_t size, size_t grain) { return (size + grain - 1) / grain *
 }  // namespace
 
 SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
-                     std::optional<uint64_t> budget) {
+                     std::optional<uint64_t> budget, bool may_yet_fit)
+    : may_yet_fit_(may_yet_fit) {
   for (const study::Field& field : layout.fields) {
+    if (field.error) continue;
     const uint64_t size =
         layout.places[field.place].cells_in(block) * estimator::value_bytes(field.precision);
     largest_ = std::max(largest_, size);
@@ -40,13 +42,17 @@ uint64_t SlabStore::most_spilled() const {
 // Slabs that are kept to the end share one buffer, which the kernel fills as it is written. A huge
 // page is cheaper than half as much in small ones, and a whole number of them is also aligned.
 Buffer SlabStore::take(size_t size) {
-  taken_ += size;
-  ++slabs_;
+  count(size);
   if (keep_bytes_ || size == 0) return Buffer::allocate(size);
   if (run_.empty())
     run_ =
         Buffer::allocate(run_bytes_ < kHugePage / 2 ? run_bytes_ : round_up(run_bytes_, kHugePage));
   return run_.slice(std::exchange(filled_, filled_ + round_up(size, kCacheLine)), size);
+}
+
+Buffer SlabStore::lend(size_t size) {
+  if (lent_.size() < size) lent_ = Buffer::allocate(size);
+  return lent_.slice(0, size);
 }
 
 }  // namespace quorra::client

@@ -45,9 +45,9 @@ SpillFile open_in(const std::string& folder, uint64_t least, uint64_t most, bool
 
 }  // namespace
 
-SpillFile open_spill_file(uint64_t least, uint64_t most) {
-  if (rlimit limit = {}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < most)
-    throw DiskFull("`ulimit -f` allows no file of " + readable_bytes(most));
+SpillFile open_spill_file(uint64_t least, uint64_t most, uint64_t further) {
+  if (rlimit limit = {}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < most + further)
+    throw DiskFull("`ulimit -f` allows no file of " + readable_bytes(most + further));
   // Lets a run spill to a larger or faster disk; the gain was not measured. Off because only the
   // site knows of one. Set it if the folders below are small, or in memory. See
   // journal/spilled-runs.md.

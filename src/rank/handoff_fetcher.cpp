@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/wire/parts.h"
 #include "rank/store/handoff_files.h"
 #include "study/staged_runs.h"
 
@@ -58,10 +59,14 @@ void HandoffFetcher::receive(const RankName& keeper, const wire::Handoff& handof
   const wire::HandoffId id = handoff.id;
   const auto run =
       std::make_shared<StagedRun>(context_.config.layout, id.token, std::vector{id.shard});
-  const auto unpack = [&volume = context_.volume, id, segment, run] {
+  const auto unpack = [&volume = context_.volume, &layout = context_.config.layout, id, segment,
+                       run] {
     SlabIndex slab = 0;
     for (const ByteView part : parse_handoff(volume, id, segment.view())) {
-      const wire::Values values{{id.shard, id.shard + 1}, slab, {slab}, {uint32_t(part.size())}};
+      const wire::Encoding encoding = protocol::encoding_of_stored(
+          layout.fields[layout.field_of(slab)], layout.slab(id.shard, slab).cells, part.size());
+      const wire::Values values{
+          {id.shard, id.shard + 1}, slab, {slab}, {uint32_t(part.size())}, {encoding}};
       run->receive(values, Buffer::copy_of(part));  // a copy is aligned
       ++slab;
     }

@@ -12,12 +12,15 @@ void fuzz(ByteView input) {
   const size_t width = input.size() % 2 == 0 ? 4 : 8;
   const Bytes bytes(input.begin(), input.end() - input.size() % width);
   const ByteView part = protocol::make_sparse(bytes, width, scratch);
-  protocol::check_part(part, bytes.size() / width, width);
-  const std::byte* values = protocol::values_of_part(part, bytes.size() / width, width, expanded);
+  const std::byte* values = part.data();
+  if (part.size() < bytes.size()) {
+    protocol::check_sparse(part, bytes.size() / width, width);
+    values = protocol::expand_sparse(part, bytes.size() / width, width, expanded);
+  }
   QUORRA_CHECK(std::equal(bytes.begin(), bytes.end(), values));
 
-  protocol::check_part(bytes, 200, width);
-  protocol::values_of_part(bytes, 200, width, expanded);
+  protocol::check_sparse(bytes, 200, width);
+  protocol::expand_sparse(bytes, 200, width, expanded);
 }
 
 std::vector<Bytes> fuzz_seeds() {

@@ -32,7 +32,6 @@ Census::Census(SimulatedStudy& study, Workload& workload)
 
 void Census::overhear(const Node& from, const Address& to, const wire::Message& message,
                       size_t payload) {
-  const study::Layout& layout = study_.layout;
   const Time now = study_.world.now();
   std::visit(protocol::Overloaded{
                  [&](const wire::OpenStream& opening) {
@@ -42,13 +41,7 @@ void Census::overhear(const Node& from, const Address& to, const wire::Message& 
                        from.address().find("part") != Address::npos;
                  },
                  [&](const wire::Values& values) {
-                   size_t dense = 0;
-                   for (const SlabIndex slab : values.slabs) {
-                     dense = wire::Values::start_after(dense) +
-                             layout.place_of(layout.field_of(slab)).cells_in(values.shards) *
-                                 layout.value_bytes_of(slab);
-                   }
-                   if (payload == dense) return;
+                   if (std::ranges::count(values.encodings, wire::Encoding::kSparse) == 0) return;
                    seen_.sparse_part = true;
                    seen_.sparse_handoff |= handing_off_.contains({from.address(), to});
                  },

@@ -68,6 +68,7 @@ void Solver::begin(const wire::Admitted& admitted) {
     if (options_.spread && part > 0)
       machines_.push_back(&cluster_.add_node(fmt::format("run-{}-part-{}", run_, part)));
     Node& node = *machines_.back();
+    coders_.emplace_back(layout, options.block);
     senders_.emplace_back(node, node, cluster_.contacts, layout, admitted.routes, options);
   }
   schedule_step();
@@ -115,7 +116,10 @@ void Solver::send_step() {
     for (uint32_t part = 0; part < options_.senders; ++part) {
       const Buffer values =
           values_of(cluster_, run_, token_, slab, layout.block(part, options_.senders));
-      tell_sender(part, [=](client::Sender& sender) { sender.add({{slab, values}}); });
+      const client::SlabValues made = layout.fields[field].error
+                                          ? coders_[part].code(slab, values.view())
+                                          : client::SlabValues{slab, values};
+      tell_sender(part, [=](client::Sender& sender) { sender.add({made}); });
     }
   }
   link_->advance(slabs_sent_);

@@ -2,6 +2,7 @@
 
 #include "client/transport/attempt_link.h"
 #include "client/transport/sender.h"
+#include "client/transport/slab_coder.h"
 #include "sim/checker.h"
 
 namespace quorra::simulated {
@@ -65,6 +66,7 @@ class Solver {
   const Token token_;
   std::optional<client::AttemptLink> link_;
   std::deque<client::Sender> senders_;
+  std::deque<client::SlabCoder> coders_;          // one for each sender
   std::optional<client::Directions> directions_;  // that the senders have yet to be told
   uint32_t steps_sent_ = 0;
   uint32_t slabs_sent_ = 0;

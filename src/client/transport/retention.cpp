@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "protocol/wire/parts.h"
 #include "protocol/wire/sparse.h"
 
 namespace quorra::client {
@@ -24,7 +25,7 @@ Buffer gather(Iterator first, Iterator end, size_t first_part, size_t end_part, 
     const KeptSlab& kept = *first;
     const size_t start = wire::Values::start_after(filled), from = kept.start_of(first_part);
     std::fill(payload.data() + filled, payload.data() + start, std::byte{});
-    if (!kept.file) __builtin_prefetch(kept.values.data() + from + kSlabsAhead * kept.dense_bytes);
+    if (!kept.file) __builtin_prefetch(kept.values.data() + from + kSlabsAhead * kept.held_bytes);
     kept.copy(first_part, end_part, payload.data() + start);
     filled = start + kept.start_of(end_part) - from;
   }
@@ -55,7 +56,8 @@ void Retention::add(SlabValues slab) {
   }
   bytes_ += slab.values.size();
   KeptSlab& kept = kept_.emplace_back(without_values(slab.slab));
-  QUORRA_CHECK(kept.dense_bytes == slab.values.size());
+  if (layout_.fields[field].error) kept.held_bytes = starts.at(kept.parts);
+  QUORRA_CHECK(kept.held_bytes == slab.values.size());
   kept.starts = std::move(starts);
   kept.values = std::move(slab.values);
 }
@@ -65,7 +67,7 @@ KeptSlab Retention::without_values(SlabIndex slab) const {
   const size_t width = estimator::value_bytes(layout_.fields[field].precision);
   return {.slab = slab,
           .parts = block_.end - block_.first,
-          .dense_bytes = layout_.place_of(field).cells_in(block_) * width,
+          .held_bytes = layout_.place_of(field).cells_in(block_) * width,
           .part_bytes = layout_.place_of(field).shard_cells * width};
 }
 
@@ -74,11 +76,12 @@ KeptSlab Retention::operator[](uint32_t sequence) const {
   const auto spilled = spilled_.begin() + (sequence - first_);
   KeptSlab kept = without_values(spilled->slab);
   const auto words = words_.begin() + spilled->first_word;
-  const bool is_small = kept.dense_bytes < kOwnFrameFrom;
+  const bool is_small = kept.held_bytes < kOwnFrameFrom;
   const auto starts = words + (is_small ? 1 : kept.parts);
   is_small ? void(kept.of_checksums = *words) : kept.checksums.assign(words, starts);
   const bool is_last = spilled + 1 == spilled_.end();
   kept.starts.assign(starts, is_last ? words_.end() : words_.begin() + spilled[1].first_word);
+  if (layout_.fields[layout_.field_of(kept.slab)].error) kept.held_bytes = kept.starts.back();
   kept.offset = spilled->offset;
   kept.file = file_;
   return kept;
@@ -96,10 +99,11 @@ size_t Retention::replace_oldest(std::vector<KeptSlab> spilled) {
   const uint64_t before = bytes_;
   for (KeptSlab& slab : spilled) {
     QUORRA_CHECK(slab.file && slab.slab == kept_.at(0).slab && words_.size() <= UINT32_MAX);
-    bytes_ -= slab.dense_bytes;
+    bytes_ -= slab.held_bytes;
     kept_.pop_front();
     spilled_.push_back({slab.slab, static_cast<uint32_t>(words_.size()), slab.offset});
-    if (slab.dense_bytes < kOwnFrameFrom) slab.checksums = {checksum(encode(slab.checksums))};
+    if (without_values(slab.slab).held_bytes < kOwnFrameFrom)
+      slab.checksums = {checksum(encode(slab.checksums))};
     words_.insert(words_.end(), slab.checksums.begin(), slab.checksums.end());
     words_.insert(words_.end(), slab.starts.begin(), slab.starts.end());
     file_ = std::move(slab.file);
@@ -119,8 +123,13 @@ Retention::Frame Retention::frame(uint32_t sequence, study::ShardRange shards) c
     const KeptSlab& kept = sequence < first_in_memory() ? to_read.emplace_back((*this)[next])
                                                         : kept_[next - first_in_memory()];
     head.slabs.push_back(kept.slab);
-    for (size_t part = first_part; part < end_part; ++part)
-      head.sizes.push_back(static_cast<uint32_t>(kept.start_of(part + 1) - kept.start_of(part)));
+    const study::Field& field = layout_.fields[layout_.field_of(kept.slab)];
+    for (ShardId shard = shards.first; shard < shards.end; ++shard) {
+      const study::ShardRange one{shard, shard + 1};
+      head.sizes.push_back(static_cast<uint32_t>(bytes_of(kept, one)));
+      head.encodings.push_back(protocol::encoding_of_stored(
+          field, layout_.places[field.place].cells_in(one), head.sizes.back()));
+    }
     filled = wire::Values::start_after(filled) + size;
     if (size >= kOwnFrameFrom) break;
   }

@@ -7,11 +7,12 @@
 
 namespace quorra::client {
 
-// The values of a sender's block of cells in one slab, in the field's precision.
+// The values of a sender's block of cells in one slab, in the field's precision. For a binned field
+// they are its parts, end to end, from a SlabCoder.
 struct SlabValues {
   SlabIndex slab;
   Buffer values;
-  std::vector<uint64_t> starts = {};  // if they were once a KeptSlab's
+  std::vector<uint64_t> starts = {};  // as in KeptSlab, if they are parts already
 };
 
 // One sender's block of each slab of a run, by sequence number, kept for sending and resending.
@@ -60,6 +61,7 @@ class Retention {
     uint64_t offset;
   };
 
+  // As if it were dense.
   KeptSlab without_values(SlabIndex slab) const;
   size_t bytes_of(const KeptSlab& kept, study::ShardRange shards) const {
     return kept.start_of(shards.end - block_.first) - kept.start_of(shards.first - block_.first);

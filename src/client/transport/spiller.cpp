@@ -6,11 +6,13 @@ void Spiller::pump() {
   constexpr size_t kSlabsPerWrite = 1024;  // since their records are copied
   const uint64_t held =
       retention_.bytes() + kRecordBytes * (retention_.end() - retention_.first_in_memory());
-  if (held <= options_.above || !std::exchange(may_write_, false)) return;
+  has_begun_ |= held > options_.begins_above;
+  if (!has_begun_ || held <= options_.above || !std::exchange(may_write_, false)) return;
+  if (!options_.file) return options_.on_failed(options_.no_file);
   const auto slabs = std::make_shared<std::vector<KeptSlab>>();
   const uint64_t enough = std::min<uint64_t>(held - options_.above, kBytesPerWrite);
   for (uint64_t bytes = 0; bytes < enough && slabs->size() < kSlabsPerWrite;
-       bytes += slabs->back().dense_bytes + kRecordBytes)
+       bytes += slabs->back().held_bytes + kRecordBytes)
     slabs->push_back(retention_[retention_.first_in_memory() + slabs->size()]);
   offload_disk_work(
       loop_, [slabs, file = options_.file] { move_to_file(*slabs, file); },

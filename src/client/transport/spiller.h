@@ -10,8 +10,10 @@ namespace quorra::client {
 class Spiller {
  public:
   struct Options {
-    std::shared_ptr<File> file;
+    std::shared_ptr<File> file;  // without one, the first write fails, because of `no_file`
+    std::string no_file = {};
     uint64_t above = 0;  // it writes while more is in memory; here, bytes include kRecordBytes
+    uint64_t begins_above = 0;  // but not until more than this has been
     // Neither may destroy the spiller.
     std::function<void(size_t bytes)> on_freed = [](size_t) {};
     std::function<void(const std::string& why)> on_failed = [](const std::string&) {};
@@ -27,7 +29,7 @@ class Spiller {
   Loop& loop_;
   Retention& retention_;
   const Options options_;
-  bool may_write_ = true;
+  bool has_begun_ = false, may_write_ = true;
   Lifetime lifetime_;
 };
 

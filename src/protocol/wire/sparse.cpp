@@ -177,8 +177,7 @@ ByteView make_sparse(ByteView values, size_t width, Bytes& scratch) {
   return part.size() < values.size() - values.size() / 8 ? part : values;
 }
 
-void check_part(ByteView part, size_t cells, size_t width) {
-  if (part.size() == cells * width) return;
+void check_sparse(ByteView part, size_t cells, size_t width) {
   if (part.size() < cells * width && part.size() >= kind_bytes(cells)) {
     const size_t dense = count_of(Kind::kDense, part, cells);
     const size_t constant = count_of(Kind::kConstant, part, cells);
@@ -195,8 +194,7 @@ void check_part(ByteView part, size_t cells, size_t width) {
   throw CorruptData("values that do not fit their shard");
 }
 
-const std::byte* values_of_part(ByteView part, size_t cells, size_t width, Bytes& scratch) {
-  if (part.size() == cells * width) return part.data();
+const std::byte* expand_sparse(ByteView part, size_t cells, size_t width, Bytes& scratch) {
   scratch.resize(std::max(scratch.size(), cells * width));
   width == 4 ? expand(part, cells, reinterpret_cast<Word<4>*>(scratch.data()))
              : expand(part, cells, reinterpret_cast<Word<8>*>(scratch.data()));

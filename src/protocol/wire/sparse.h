@@ -1,6 +1,5 @@
-// How one shard's values of one slab travel, are staged, and lie in a handoff. Such a part is
-// dense, one value for each cell, or else sparse: it leaves out the repeats of dry or otherwise
-// constant cells. A part is sparse if and only if it is shorter than its values.
+// A sparse part (parts.h) leaves out the repeats of dry or otherwise constant cells. It is always
+// shorter than its values.
 //
 // A sparse part takes the cells in groups of 64, and has these, in order:
 //
@@ -23,9 +22,9 @@ bool seems_sparse(ByteView values, size_t width);
 // Returns the part: in `scratch` if it is sparse, and otherwise `values` themselves.
 ByteView make_sparse(ByteView values, size_t width, Bytes& scratch);
 
-// Throws CorruptData unless this is a part for so many cells, dense or sparse.
-void check_part(ByteView part, size_t cells, size_t width);
-// Returns the values of a checked part: in `scratch` if it is sparse, and otherwise where they are.
-const std::byte* values_of_part(ByteView part, size_t cells, size_t width, Bytes& scratch);
+// Throws CorruptData unless this is a sparse part for so many cells.
+void check_sparse(ByteView part, size_t cells, size_t width);
+// Returns the values of a checked sparse part, in `scratch`.
+const std::byte* expand_sparse(ByteView part, size_t cells, size_t width, Bytes& scratch);
 
 }  // namespace quorra::protocol

@@ -28,7 +28,7 @@ struct Job {
   void save(int64_t checkpoint) {
     for (uint32_t rank = 0; rank < kRanks; ++rank) {
       const std::string text = text_for(attempt, checkpoint, rank);
-      KeptSlab slab = {.parts = 2, .dense_bytes = text.size(), .part_bytes = text.size() - 2};
+      KeptSlab slab = {.parts = 2, .held_bytes = text.size(), .part_bytes = text.size() - 2};
       slab.values = Buffer::copy_of(bytes_of(text));
       ranks[rank].write(checkpoint, {slab}, bytes_of(text));
     }
@@ -41,7 +41,7 @@ struct Job {
       EXPECT_EQ(text_of(ranks[rank].read(head)), text_for(authors.back(), head.checkpoint, rank));
       ASSERT_EQ(ranks[rank].slabs().size(), authors.size());
       for (size_t index = 0; const KeptSlab& slab : ranks[rank].slabs()) {
-        Bytes bytes(slab.dense_bytes);
+        Bytes bytes(slab.held_bytes);
         slab.copy(0, slab.parts, bytes.data());
         EXPECT_EQ(text_of(bytes), text_for(authors[index], index, rank));
         ++index;

@@ -59,7 +59,8 @@ class KeptValues : public testing::Test {
       for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
         for (uint32_t cell = 0; cell < kCells; ++cell) values.push_back(sent(runs, slab, cell));
         const Buffer part = Buffer::copy_of(std::as_bytes(std::span(values).last(kCells)));
-        run->receive({{0, 1}, slab, {slab}, {uint32_t(part.size())}}, part);
+        run->receive({{0, 1}, slab, {slab}, {uint32_t(part.size())}, {wire::Encoding::kDense}},
+                     part);
       }
       staged.push_back({run, 0});
       pieces.push_back(Buffer::copy_of(std::as_bytes(std::span(values))));

@@ -42,7 +42,7 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
       const Buffer part =
           Buffer::copy_of(slab < layout.fields[0].steps ? std::as_bytes(std::span(floats))
                                                         : std::as_bytes(std::span(doubles)));
-      run->receive({{0, 1}, slab, {slab}, {uint32_t(part.size())}}, part);
+      run->receive({{0, 1}, slab, {slab}, {uint32_t(part.size())}, {wire::Encoding::kDense}}, part);
     }
     return {run, 0};
   }

@@ -9,11 +9,17 @@ namespace {
 
 using testing::ElementsAre;
 
+wire::Values dense(study::ShardRange shards, uint32_t sequence, const std::vector<SlabIndex>& slabs,
+                   const std::vector<uint32_t>& sizes) {
+  return {shards, sequence, slabs, sizes, std::vector(sizes.size(), wire::Encoding::kDense)};
+}
+
 class StagingTest : public testing::Test {
  protected:
   void send(Token token, uint32_t sequence, study::ShardRange shards = {0, 2}) {
     staging.receive(
-        token, {shards, sequence, {sequence}, std::vector<uint32_t>(shards.end - shards.first, 64)},
+        token,
+        dense(shards, sequence, {sequence}, std::vector<uint32_t>(shards.end - shards.first, 64)),
         Buffer::allocate(4 * layout.places[0].cells_in(shards)));
   }
   std::vector<Token> with_slots() const {
@@ -41,7 +47,7 @@ TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEvictio
   for (uint32_t slab = 0; slab < 2; ++slab) {
     const Buffer payload = Buffer::allocate(4 * layout.places[0].cells);
     for (size_t i = 0; i < payload.size(); ++i) payload.data()[i] = std::byte(10 * slab + i / 64);
-    staging.receive(1, {{0, 4}, slab, {slab}, {64, 64, 64, 64}}, payload);
+    staging.receive(1, dense({0, 4}, slab, {slab}, {64, 64, 64, 64}), payload);
   }
   staging.allot({0, 2}, {.sealed = {1}});
   EXPECT_FALSE(staging.whole(1));
@@ -89,19 +95,37 @@ TEST_F(StagingTest, AnAttemptIsWholeOnlyWithEverySlabOfEveryPrimaryShard) {
 
 TEST_F(StagingTest, ValuesOfTheWrongSizeAreRefused) {
   staging.allot({0, 1}, {.streaming = {1}});
-  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, {0}, {64, 64}}, Buffer::allocate(4)), CorruptData);
-  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, {0}, {2, 2}}, Buffer::allocate(4)), CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 2}, 0, {0}, {64, 64}), Buffer::allocate(4)),
+               CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 2}, 0, {0}, {2, 2}), Buffer::allocate(4)), CorruptData);
+}
+
+TEST(StagedRun, ADryBinnedPartHasArrivedAndOneThatIsUnsoundOrMisnamedHasNot) {
+  study::Layout layout{
+      .places = {{.cells = 16, .shard_cells = 16}}, .fields = {{.steps = 1}}, .shard_count = 1};
+  layout.fields[0].error = {.absolute = 0.01};
+  StagedRun run(layout, 1, {0});
+  const Buffer junk = Buffer::copy_of(Bytes(64, std::byte{0xff}));
+  EXPECT_THROW(run.receive(dense({0, 1}, 0, {0}, {64}), junk), CorruptData);
+  EXPECT_THROW(run.receive({{0, 1}, 0, {0}, {64}, {wire::Encoding::kBinned}}, junk), CorruptData);
+  EXPECT_THROW(run.receive({{0, 1}, 0, {0}, {0}, {}}, {}), CorruptData);
+  EXPECT_EQ(run.part(0, 0).data(), nullptr);
+  run.receive({{0, 1}, 0, {0}, {0}, {wire::Encoding::kBinned}}, {});
+  EXPECT_TRUE(run.whole());
+  EXPECT_TRUE(StagedRun(run, {0}).whole());
+  EXPECT_NE(run.part(0, 0).data(), nullptr);
+  EXPECT_TRUE(run.part(0, 0).empty());
 }
 
 TEST_F(StagingTest, AFrameOfSlabsThatTheStudyCannotHaveIsRefused) {
   staging.allot({0}, {.streaming = {1}});
   const Buffer two = Buffer::allocate(128);
-  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {}, {}}, {}), CorruptData);
-  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {0, 2}, {64, 64}}, two), CorruptData);
-  EXPECT_THROW(staging.receive(1, {{0, 1}, 1, {0, 1}, {64, 64}}, two), CorruptData);
-  EXPECT_THROW(staging.receive(1, {{0, 1}, UINT32_MAX, {0, 1}, {64, 64}}, two), CorruptData);
-  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {0, 1}, {128}}, two), CorruptData);
-  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {1, 1}, {64, 64}}, two), CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 1}, 0, {}, {}), {}), CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 1}, 0, {0, 2}, {64, 64}), two), CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 1}, 1, {0, 1}, {64, 64}), two), CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 1}, UINT32_MAX, {0, 1}, {64, 64}), two), CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 1}, 0, {0, 1}, {128}), two), CorruptData);
+  EXPECT_THROW(staging.receive(1, dense({0, 1}, 0, {1, 1}, {64, 64}), two), CorruptData);
 }
 
 TEST_F(StagingTest, EachShardTakesFromAFrameTheSlabsThatItLacks) {
@@ -109,7 +133,7 @@ TEST_F(StagingTest, EachShardTakesFromAFrameTheSlabsThatItLacks) {
   send(1, 0, {0, 1});
   const Buffer payload = Buffer::allocate(4 * 64);
   for (size_t i = 0; i < payload.size(); ++i) payload.data()[i] = std::byte(i / 64);
-  EXPECT_TRUE(staging.receive(1, {{0, 2}, 0, {0, 1}, {64, 64, 64, 64}}, payload));
+  EXPECT_TRUE(staging.receive(1, dense({0, 2}, 0, {0, 1}, {64, 64, 64, 64}), payload));
   EXPECT_NE(staging.values(1, 0).part(0).data(), payload.data());
   EXPECT_EQ(staging.values(1, 1).part(0)[0], std::byte{1});
   EXPECT_EQ(staging.values(1, 0).part(1)[0], std::byte{2});

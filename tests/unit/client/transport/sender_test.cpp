@@ -77,9 +77,10 @@ TEST_F(Sending, DryCellsHardlyTravelAndWetOnesArriveIntact) {
   ASSERT_THAT(sent, SizeIs(1));
   const auto& [values, payload] = sent[0];
   ASSERT_THAT(values.sizes, ElementsAre(testing::Lt(kShardBytes / 30), kShardBytes));
+  EXPECT_THAT(values.encodings, ElementsAre(wire::Encoding::kSparse, wire::Encoding::kDense));
   Bytes scratch;
   const std::byte* first =
-      protocol::values_of_part(payload.view().first(values.sizes[0]), 65536, 4, scratch);
+      protocol::expand_sparse(payload.view().first(values.sizes[0]), 65536, 4, scratch);
   EXPECT_EQ(std::memcmp(first, depths.data(), kShardBytes), 0);
   EXPECT_EQ(std::memcmp(payload.data() + values.sizes[0], &depths[65536], kShardBytes), 0);
 }

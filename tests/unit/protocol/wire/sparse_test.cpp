@@ -41,9 +41,10 @@ TYPED_TEST(Sparse, EveryBitComesBackAndNoPartIsLongerThanItsValues) {
     const size_t bytes = values.size() * sizeof(TypeParam);
     ASSERT_LE(part.size(), bytes);
     ASSERT_EQ(part.size() % sizeof(TypeParam), 0);
-    sparse += part.size() < bytes;
-    check_part(part, values.size(), sizeof(TypeParam));
-    const std::byte* back = values_of_part(part, values.size(), sizeof(TypeParam), this->expanded);
+    if (part.data() == std::as_bytes(std::span(values)).data() && part.size() == bytes) continue;
+    ++sparse;
+    check_sparse(part, values.size(), sizeof(TypeParam));
+    const std::byte* back = expand_sparse(part, values.size(), sizeof(TypeParam), this->expanded);
     ASSERT_EQ(std::memcmp(back, values.data(), bytes), 0);
   }
   EXPECT_GT(sparse, 1500);
@@ -54,10 +55,10 @@ TYPED_TEST(Sparse, OneValueThatDiffersIsKeptWhereverItIs) {
     std::vector<TypeParam> values(130, 2);
     values[cell] = 3;
     const std::byte* back =
-        values_of_part(this->part_of(values), 130, sizeof(TypeParam), this->expanded);
+        expand_sparse(this->part_of(values), 130, sizeof(TypeParam), this->expanded);
     ASSERT_EQ(std::memcmp(back, values.data(), 130 * sizeof(TypeParam)), 0);
     std::fill(values.begin() + cell, values.end(), 3);
-    back = values_of_part(this->part_of(values), 130, sizeof(TypeParam), this->expanded);
+    back = expand_sparse(this->part_of(values), 130, sizeof(TypeParam), this->expanded);
     ASSERT_EQ(std::memcmp(back, values.data(), 130 * sizeof(TypeParam)), 0);
   }
 }
@@ -76,12 +77,12 @@ TYPED_TEST(Sparse, APartThatIsCutShortOrHasAnyBitOfItsHeadingChangedIsRefused) {
   values[100] = 1;
   const ByteView sound = this->part_of(values);
   for (size_t size = 0; size < sound.size(); ++size) {
-    EXPECT_THROW(check_part(sound.first(size), values.size(), sizeof(TypeParam)), CorruptData);
+    EXPECT_THROW(check_sparse(sound.first(size), values.size(), sizeof(TypeParam)), CorruptData);
   }
   for (size_t bit = 0; bit < 16 * 8; ++bit) {
     Bytes part(sound.begin(), sound.end());
     part[bit / 8] ^= std::byte(1 << bit % 8);
-    EXPECT_THROW(check_part(part, values.size(), sizeof(TypeParam)), CorruptData);
+    EXPECT_THROW(check_sparse(part, values.size(), sizeof(TypeParam)), CorruptData);
   }
 }
 
