@@ -3,9 +3,12 @@
 #include <cmath>
 #include <numeric>
 
+#include "estimator/binned/parts.h"
+#include "estimator/binned/summaries.h"
 #include "estimator/estimator.h"
 #include "estimator/moments/moments.h"
 #include "estimator/reference.h"
+#include "study/binned_spec.h"
 
 namespace quorra::simulated {
 namespace {
@@ -67,6 +70,11 @@ class Answering {
       for (const Sample::Run& run : sample_.runs)
         values.insert(values.end(), run.weight, value_of(run, cell));
     }
+    if (field_.error) {
+      add_from_codes();
+      judge_in_value();
+      return std::move(answer_);
+    }
     add_readings(part({Option::kNone}));
     if (sample_.weighted) {
       add_weighted_moments(part({Option::kMoments}));
@@ -107,6 +115,75 @@ class Answering {
     for (size_t statistic = 0; statistic < question.statistics.size(); ++statistic) {
       for (const Plane plane : question.planes) {
         for (const auto& cell : cells) Encoder(answer_.bytes).put(cell[statistic][size_t(plane)]);
+      }
+    }
+  }
+
+  // From codes that stand alone, and are never logged, counted, undone or moved.
+  void add_from_codes() {
+    namespace binned = estimator::binned;
+    if (series_.empty()) return;
+    const binned::Spec spec = study::binned_spec(layout_, field_);
+    const auto codec = binned::make_part_codec(spec);
+    const auto summaries = binned::make_summaries(spec);
+    const estimator::Slab slab =
+        layout_.slab(layout_.places[field_.place].shard_of(question_.first_cell), slab_);
+    const uint32_t step = slab.step % binned::kChainSteps;
+    std::vector<Bytes> parts(sample_.runs.size());
+    std::vector<RunId> ids;
+    std::map<uint64_t, std::vector<binned::History::WetRun>> wet;  // by strip
+    for (const Sample::Run& run : sample_.runs) {
+      const auto place = static_cast<uint32_t>(ids.size());
+      ids.push_back(run.id);
+      std::vector<Real> values(slab.cells);
+      for (uint32_t i = 0; i < slab.cells; ++i) values[i] = value_of(run, slab.first_cell + i);
+      Bytes& part = parts[place];
+      codec->encoder(false)->encode(slab, {{{0, slab.cells}}},
+                                    std::as_bytes(std::span(values)).data(), part);
+      const size_t size = part.size();
+      part.resize(size + binned::kReadSlack);
+      binned::for_each_strip(ByteView(part).first(size), [&](uint64_t strip, ByteView codes) {
+        wet[strip].emplace_back(binned::History::WetRun{place}).codes[step] = codes;
+      });
+    }
+    std::vector<Bytes> rows(question_.statistics.size() * question_.planes.size());
+    for (uint32_t first = 0; first < slab.cells; first += binned::kStripCells) {
+      const binned::Strip strip{slab.first_cell + first,
+                                std::min(binned::kStripCells, slab.cells - first),
+                                slab.step - step};
+      std::vector<uint16_t> cells;
+      for (uint32_t cell = 0; cell < strip.cells; ++cell) {
+        if ((first + cell) % question_.stride == 0) cells.push_back(static_cast<uint16_t>(cell));
+      }
+      Bytes map;
+      summaries->map({strip, 0, {}, uint32_t(ids.size()), ids, wet[first / binned::kStripCells]},
+                     binned::StepSet().set(step), question_, cells, map);
+      const auto row_bytes = std::ptrdiff_t(cells.size() * sizeof(Real));
+      for (auto from = map.begin(); Bytes & row : rows)
+        row.insert(row.end(), from, from + row_bytes), from += row_bytes;
+    }
+    for (const Bytes& row : rows) answer_.bytes.insert(answer_.bytes.end(), row.begin(), row.end());
+  }
+
+  // The question's planes are the estimate and its two bounds.
+  void judge_in_value() {
+    const MapQuestion plain = part({Option::kNone});
+    for (size_t cell = 0; cell < series_.size() && !sample_.runs.empty(); ++cell) {
+      const auto readings = exact_readings(series_[cell], plain.statistics);
+      for (size_t statistic = 0; statistic < readings.size(); ++statistic) {
+        const auto given = [&](Plane plane) {
+          const size_t index = (statistic * plain.planes.size() + size_t(plane)) * series_.size();
+          return decode<Real>(
+              ByteView(answer_.bytes).subspan((index + cell) * sizeof(Real), sizeof(Real)));
+        };
+        const double exact = readings[statistic][0];
+        // The only thresholds that are asked about are listed, and 0 is dry.
+        const bool is_exact = plain.statistics[statistic].kind == Kind::kExceedance || exact == 0;
+        const double error =
+            is_exact ? 0 : std::max(field_.error->absolute, field_.error->relative * exact);
+        answer_.keeps_its_error &= std::abs(given(Plane::kEstimate) - exact) <= error &&
+                                   given(Plane::kLower) <= exact && exact <= given(Plane::kUpper) &&
+                                   given(Plane::kUpper) - given(Plane::kLower) <= 2.1 * error;
       }
     }
   }

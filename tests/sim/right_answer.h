@@ -37,6 +37,8 @@ struct RightAnswer {
   // By offset, the figures that need not have those very bits. They are the weighted moments,
   // whose sums are rounded.
   std::map<size_t, Range> ranges;
+  // Whether those bytes keep a binned field's promise, as judged by sorting the values.
+  bool keeps_its_error = true;
 };
 
 }  // namespace quorra::simulated

@@ -12,7 +12,10 @@ study::Layout Shape::layout() const {
   layout.fields.resize(fields);
   for (study::Field& field : layout.fields) field.moments = moments;
   if (moments) layout.fields[0].inputs = {{"inflow"}};
-  for (study::Field& field : layout.fields) field.keep_values = keep_values;
+  for (size_t index = 0; study::Field & field : layout.fields) {
+    if (binned[index++]) field.error = error_in_units;
+    field.keep_values = keep_values && !field.error;
+  }
   if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);
   layout.bundling = bundling;
@@ -44,6 +47,10 @@ double Shape::value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) co
   if (idle_shard && cell < shard_cells) return 0;
   // The water reaches so far into each shard, from its far end.
   if (dry && shard_cells - cell % shard_cells > draw(~(cell / shard_cells)) % shard_cells) return 0;
+  if (smooth && slab > 0) {
+    const double first = value_of(run, token, 0, cell);
+    return first + static_cast<double>(draw(cell) % 8);
+  }
   return static_cast<double>(draw(cell)) / 1024 + (rising ? 1024.0 * run : 0);
 }
 

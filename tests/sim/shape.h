@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "platform/env/loop.h"
@@ -40,7 +41,11 @@ struct Shape {
   bool idle_shard = false;   // the first is all 0, so that its log hardly grows
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input
-  bool keep_values = false;  // of every field
+  bool keep_values = false;  // of every field that is not binned
+  std::bitset<2> binned;     // the fields that have `error_in_units`
+  estimator::ErrorInUnits error_in_units{2};
+  bool smooth = false;  // a value differs little from that of the step before
+  uint32_t runs_worth_a_state = 2;
   uint32_t scenarios = 1;
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   // A host has memory for so many shards for each rank that it begins with; otherwise for all.

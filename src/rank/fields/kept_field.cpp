@@ -78,7 +78,9 @@ class KeptField final : public FieldArithmetic {
       throw UserError("that map would mix scenarios");
     ReadNeeds needs;
     if (!has_only_exact_maps(read)) needs = summary_->needs(for_summary(read), runs);
-    if (exact) needs.kept = {0, runs}, needs.manifest = true;
+    // A shard that has none of the field's cells may have no archives at all.
+    if (exact && owner_.layout().place_of(field_).cells_in({read.shard, read.shard + 1}) > 0)
+      needs.kept = {0, runs}, needs.manifest = true;
     return needs;
   }
 

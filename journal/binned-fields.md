@@ -1,0 +1,53 @@
+# A field that is coded at the solver, and summarised on disk
+
+## The problem
+
+With `error = 2`, a value can only be coded against its cell's state. So all of that state must be in memory before any commit, which for Lockgate is 479 GB,
+and four bytes a value cross the network. The error is also in percentile points, which said nothing about metres: on a real dam breach a map was up to 751 mm off.
+
+With an error in the field's units, a value's code is its bin on a scale that all cells share. [The codes and the histograms](binned-codes.md) have their own entry.
+This one is about the rank: what a record and a checkpoint hold, and how a map is read from them. The ledger and the commit protocol did not change.
+
+## A record is sorted by strip
+
+A prototype logged each run's part as it came, with one checksum for each step. One cell's series then read, and checked, its shard's whole log.
+
+| Option | Why not |
+|---|---|
+| Parts as they came, each with a list of its strips' checksums | A series takes two reads for every step of every run: about 60,000 for 120 steps and 256 runs. |
+| A section of the record for each strip | The table has 12 bytes for every strip, even in a shard that the run did not touch. That is 72 kB for one step of 6 million cells. |
+| **A block for each chain, with a window for each strip that is wet** | We chose this. A series takes one directory and one window for each chain of each record. A shard that is all dry costs a few dozen bytes. |
+
+These figures are arithmetic, not measurements. The block is the one that kept values already used, so the writer, the directory and the batched scan are shared.
+Its price is that a map reads the whole of its chain, although it decodes only the steps up to its own.
+
+A record also lists its runs' ids, which scenarios and sensitivity need. Taking them from the manifest would have meant copying that for every read.
+
+## A checkpoint has a section for each strip and step
+
+One section for a chain of a wide shard would be hundreds of megabytes, and a scrub holds a whole section in memory. So each summary is a section, and the segment's own table is the index.
+A dry strip's section is empty.
+
+## When the log is counted
+
+The rule is the one that the other estimators have: a checkpoint is due when the log is twice the state. Only the data can tell how large the state is, so we take the last checkpoint's size,
+but at least that of 128 runs' records. The first checkpoints thus count some hundreds of runs, and later ones more as the histograms fill.
+The prototype counted every 256 runs, whatever their size. That would rewrite a whole national domain for 256 small events. The rule has not been tuned: a longer log writes less, and makes a first map slower.
+
+## What memory can no longer do
+
+A primary with a damaged log used to write a checkpoint from memory. A binned field has nothing there, so the shard is repaired from another holder or from a handoff, as kept values are.
+For the same reason, a primary whose disk is full holds the refused records in memory for its readers.
+
+## How it is checked
+
+`quorra-sim --binned` gives one field or both such an error. Its checker codes the sent values afresh, with no chains, files or counting, and requires the same bits. It also sorts the values, and requires the stated error.
+`test_absolute_error.py` does the second on real processes.
+
+The first seeds found one fault, in a mixed study. A shard with no cells of a kept field has no archives, so it refused that field's empty map for ever, once its log had been shortened.
+
+## Not done yet
+
+- A map that is read again and again still reads its strips' whole log each time.
+- A start still checks every file.
+- `keep_values` cannot yet keep the codes, so the two keys are refused together.

@@ -1,0 +1,217 @@
+#include "rank/fields/binned_files.h"
+
+#include <numeric>
+
+#include "estimator/binned/parts.h"
+
+namespace quorra::rank {
+namespace {
+
+namespace binned = estimator::binned;
+static_assert(binned::kReadSlack <= StoredSegment::kSlack);
+
+constexpr uint32_t kWindowOfIds = 0, kWindowOfFirstStrip = 1;
+// Each batch takes a read of every record, so small ones would be slow on a disk that must seek.
+constexpr uint64_t kBatchBytes = 32 << 20;
+
+// For work on contents that have passed their checksum, so that reading them again would not help.
+void condemning(const StoredSegment& segment, auto work) try {
+  work();
+} catch (const CorruptData&) {
+  segment.set_impossible();
+  throw;
+}
+
+uint32_t windows_of(const estimator::Slab& slab) {
+  return kWindowOfFirstStrip + binned::strips_in(slab.cells);
+}
+
+}  // namespace
+
+void write_binned_section(const ShardArithmetic& arithmetic, const BundleRuns& runs, Bytes& out) {
+  struct Codes {
+    uint32_t layer;
+    ByteView bytes;
+  };
+  thread_local std::vector<std::vector<Codes>> by_strip;  // all empty between two runs
+  thread_local Bytes entry;
+  const std::span<const SlabIndex> slabs = arithmetic.bundles().slabs(runs.bundle);
+  const estimator::Slab first = arithmetic.layout().slab(runs.shard, slabs.front());
+  by_strip.resize(std::max<size_t>(by_strip.size(), binned::strips_in(first.cells)));
+  BlockWriter block(windows_of(first));
+  std::vector<uint32_t> wet;
+  for (const RunValues& run : runs.runs) {
+    block.add(kWindowOfIds, std::as_bytes(std::span(&run.id, 1)));
+    for (uint32_t layer = 0; layer < slabs.size(); ++layer) {
+      binned::for_each_strip(run.part(slabs[layer]), [&](uint64_t strip, ByteView codes) {
+        QUORRA_CHECK(strip < binned::strips_in(first.cells));  // parts are checked as they arrive
+        if (by_strip[strip].empty()) wet.push_back(static_cast<uint32_t>(strip));
+        by_strip[strip].push_back({layer, codes});
+      });
+    }
+    for (const uint32_t strip : wet) {
+      entry.clear();
+      for (uint32_t next = 0; const auto& [layer, codes] : by_strip[strip]) {
+        for (; next < layer; ++next) put_number(0, entry);
+        put_sized(codes, entry);
+        ++next;
+      }
+      block.add(kWindowOfFirstStrip + strip, entry);
+      by_strip[strip].clear();
+    }
+    wet.clear();
+    block.end_run();
+  }
+  block.finish(out);
+}
+
+binned::Strip strip_of(const estimator::Slab& first, uint32_t strip, uint32_t layer) {
+  const uint32_t before = strip * binned::kStripCells;
+  return {first.first_cell + before, std::min(binned::kStripCells, first.cells - before),
+          first.step + layer};
+}
+
+BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleIndex bundle,
+                       RecipeTables& files, std::span<const uint32_t> strips, bool needs_run_ids)
+    : scenarios_(arithmetic.layout().scenarios),
+      first_slab_(arithmetic.layout().slab(shard, arithmetic.bundles().slabs(bundle).front())),
+      layers_(arithmetic.bundles().slabs(bundle).size()),
+      first_section_(arithmetic.bundles().first_in_checkpoint(bundle)),
+      files_(files),
+      counted_(files.recipe().checkpoint ? files.recipe().checkpoint->label().runs : 0),
+      of_scenarios_(scenarios_.count()),
+      strips_(strips) {
+  read_counts();
+  const bool reads_ids = needs_run_ids || scenarios_.count() > 1;
+  std::vector<uint32_t> windows;
+  if (reads_ids) windows.push_back(kWindowOfIds);
+  for (const uint32_t strip : strips) windows.push_back(kWindowOfFirstStrip + strip);
+  std::vector<StoredBlock> blocks;
+  uint32_t runs = counted_;
+  for (size_t index = 0; const SegmentPtr& record : files.recipe().records) {
+    StoredBlock& block = blocks.emplace_back(StoredBlock{record.get(), runs});
+    runs = record->label().runs;
+    block.runs = runs - block.first_run;
+    block.list(files.record(index++)[bundle], windows_of(first_slab_), windows);
+    if (reads_ids && !std::ranges::binary_search(block.windows, kWindowOfIds)) {
+      record->set_impossible();
+      throw CorruptData("a record lacks its runs' ids");
+    }
+  }
+  windows_ = WindowScan(std::move(blocks), std::move(windows), kBatchBytes);
+  if (reads_ids) {
+    read_ids(runs - counted_);
+  } else {
+    of_scenarios_.front().later = runs - counted_;
+  }
+}
+
+void BinnedScan::read_counts() {
+  of_scenarios_.front().counted = counted_;
+  if (counted_ == 0 || scenarios_.count() == 1) return;
+  const StoredSegment& checkpoint = *files_.recipe().checkpoint;
+  const Buffer section = checkpoint.read(files_.checkpoint()[first_section_]);
+  condemning(checkpoint, [&] {
+    const auto counts = decode<std::vector<uint32_t>>(section.view());
+    if (counts.size() != scenarios_.count() ||
+        std::accumulate(counts.begin(), counts.end(), uint64_t{0}) != counted_) {
+      throw CorruptData("a checkpoint's scenarios lack some runs");
+    }
+    for (size_t i = 0; i < counts.size(); ++i) of_scenarios_[i].counted = counts[i];
+  });
+}
+
+void BinnedScan::read_ids(uint32_t runs) {
+  logged_.reserve(runs);
+  for (const WindowScan::Piece& piece : windows_.next()) {
+    const StoredBlock& block = *piece.block;
+    condemning(*block.segment, [&] {
+      for_each_wet_run(piece.contents.view(), block.runs, [&](uint32_t, ByteView entry) {
+        const auto id = decode<RunId>(entry);
+        if (!scenarios_.assigned.empty() && id >= scenarios_.assigned.size())
+          throw CorruptData("a record has a run that is in no scenario");
+        Scenario& own = of_scenarios_[scenarios_.of(id)];
+        logged_.push_back({scenarios_.of(id), own.later++});
+        own.later_ids.push_back(id);
+      });
+      if (counted_ + logged_.size() != block.first_run + block.runs)
+        throw CorruptData("a record lacks some runs' ids");
+    });
+  }
+}
+
+std::vector<uint32_t> BinnedScan::runs_by_scenario() const {
+  std::vector<uint32_t> runs;
+  for (const Scenario& scenario : of_scenarios_) runs.push_back(scenario.counted + scenario.later);
+  return runs;
+}
+
+void BinnedScan::next() {
+  strip_ = strips_.front();
+  strips_ = strips_.subspan(1);
+  wet_.clear();
+  codes_.clear();
+  for (const WindowScan::Piece& piece : windows_.next()) {
+    const StoredBlock& block = *piece.block;
+    condemning(*block.segment, [&] {
+      for_each_wet_run(piece.contents.view(), block.runs, [&](uint32_t run, ByteView entry) {
+        const uint32_t in_log = block.first_run + run - counted_;
+        wet_.push_back({logged_.empty() ? Logged{0, in_log} : logged_[in_log], block.segment});
+        Leb128Cursor cursor(entry);
+        for (uint32_t layer = 0; layer < layers_; ++layer)
+          codes_.push_back(cursor.ended() ? ByteView() : cursor.take(cursor.number()));
+        if (!cursor.ended()) throw CorruptData("a record has codes for too many steps");
+      });
+    });
+  }
+}
+
+std::vector<Buffer> BinnedScan::read_summaries(uint32_t scenario, uint32_t first_layer,
+                                               uint32_t end_layer) {
+  const size_t first =
+      first_section_ + 1 + (size_t{strip_} * scenarios_.count() + scenario) * layers_ + first_layer;
+  const auto extents = std::span(files_.checkpoint()).subspan(first, end_layer - first_layer);
+  if (std::ranges::all_of(extents, [](const auto& extent) { return extent.section.bytes == 0; }))
+    return {};
+  return files_.recipe().checkpoint->read(extents);
+}
+
+void BinnedScan::with_history(uint32_t scenario, uint32_t first_layer, binned::StepSet steps,
+                              const std::function<void(const binned::History&)>& use) {
+  const Scenario& own = of_scenarios_[scenario];
+  binned::History history{.strip = strip_of(first_slab_, strip_, first_layer),
+                          .counted = own.counted,
+                          .later = own.later,
+                          .later_ids = own.later_ids};
+  const auto first = static_cast<uint32_t>(std::countr_zero(steps.to_ulong()));
+  const auto end = static_cast<uint32_t>(std::bit_width(steps.to_ulong()));
+  QUORRA_CHECK(steps.any() && first_layer + end <= layers_);
+  std::vector<Buffer> summaries;
+  if (own.counted > 0) summaries = read_summaries(scenario, first_layer + first, first_layer + end);
+  for (size_t i = 0; i < summaries.size(); ++i) history.summaries[first + i] = summaries[i].view();
+
+  std::vector<const StoredSegment*> records;  // of each of wet_runs_
+  wet_runs_.clear();
+  for (size_t index = 0; index < wet_.size(); ++index) {
+    const auto codes = std::span(codes_).subspan(index * layers_ + first_layer, end);
+    if (wet_[index].run.scenario != scenario || std::ranges::all_of(codes, &ByteView::empty))
+      continue;
+    std::ranges::copy(
+        codes,
+        wet_runs_.emplace_back(binned::History::WetRun{wet_[index].run.place}).codes.begin());
+    records.push_back(wet_[index].record);
+  }
+  history.wet = wet_runs_;
+  try {
+    use(history);
+  } catch (const estimator::CorruptBatch& error) {
+    records.at(error.index)->set_impossible();
+    throw;
+  } catch (const CorruptData&) {
+    QUORRA_CHECK(!summaries.empty());
+    files_.recipe().checkpoint->set_impossible();
+    throw;
+  }
+}
+
+}  // namespace quorra::rank
