@@ -47,13 +47,18 @@ def check_series(
     `estimator` is from estimator_of(), which a stated error needs."""
     values = workload.ensemble.values(manifest, cells, steps, field)
     study: Figures = {"estimator": workload.estimator, "precision": workload.precision, **estimator}
-    expected = np.array(reference_maps(values, cells, steps, planned_runs=workload.runs, **study))
-    bits = f"u{served.itemsize}"
     exact = exact_quantiles(values)
-    problems = {
-        "differ from the scalar estimator": (served.view(bits) != expected.view(bits)).any(axis=0),
-        "miss the exact quantile": ~((served[1] <= exact) & (exact <= served[2])),
-    }
+    if workload.absolute_error:
+        expected = np.array([exact])
+        problems = {"pass the stated error": ~(abs(served[0] - exact) <= workload.absolute_error)}
+    else:
+        expected = np.array(
+            reference_maps(values, cells, steps, planned_runs=workload.runs, **study)
+        )
+        bits = f"u{served.itemsize}"
+        differs = (served.view(bits) != expected.view(bits)).any(axis=0)
+        problems = {"differ from the scalar estimator": differs}
+    problems["miss the exact quantile"] = ~((served[1] <= exact) & (exact <= served[2]))
     for problem, wrong in problems.items():
         if wrong.any():
             row, column = np.argwhere(wrong)[0]

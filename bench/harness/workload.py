@@ -37,6 +37,7 @@ class Workload:
     precision: str = "float32"
     estimator: str = "bracketed"
     error: float = 0
+    absolute_error: float = 0
     moments: bool = False
     inputs: int = 0  # of the sensitivity; the values do not depend on them
     avx2: bool = False
