@@ -18,3 +18,7 @@ In a study of more than 10,000 runs, a run that leaves nothing but a small log l
 
 A log is synced before its file is removed, and the run's record goes last. So the next launcher gathers it again after a kill. A reader ignores a log that has no end, and takes the latest of two.
 `quorra log` reads all the gathered files, since they have no index.
+
+## Measured
+
+In one trial, a study of 20,000 short runs that write nothing was paused after 1,096. `runs/` and `launcher/` then held 16 inodes in all, where each run had left 12.

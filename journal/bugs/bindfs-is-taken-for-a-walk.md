@@ -4,6 +4,6 @@
 
 **Cause.** The launcher set each dead end's time of access to 0, and left out its time of writing. bindfs ignores such a call, so every dead end looked used.
 
-**Mend.** Both times are given.
+**Mend.** Both times are given. The same study then counted 468 runs, and discarded no attempt.
 
 **Test.** `test_bindfs_is_not_taken_for_a_walk`.
