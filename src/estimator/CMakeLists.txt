@@ -21,5 +21,5 @@ set_source_files_properties(moments/moments.cpp PROPERTIES COMPILE_OPTIONS "${st
 
 # Their loops over a block's vectors must be unrolled, so that those stay in registers.
 if(NOT kernel_options MATCHES "-O0")
-  set_source_files_properties(binned/counter.cpp binned/encoder.cpp PROPERTIES COMPILE_OPTIONS -O3)
+  set_source_files_properties(binned/counter.cpp binned/encoder.cpp binned/products.cpp PROPERTIES COMPILE_OPTIONS -O3)
 endif()

@@ -12,6 +12,7 @@ endfunction()
 
 quorra_fuzzer(answers quorra_cli_report)
 quorra_fuzzer(api quorra_api_service quorra_study_config)
+quorra_fuzzer(binned quorra_estimator)
 quorra_fuzzer(segment quorra_rank_store)
 quorra_fuzzer(cipher quorra_platform_os)
 quorra_fuzzer(codes quorra_estimator)

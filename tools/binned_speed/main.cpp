@@ -215,7 +215,8 @@ class Trial {
       }
     };
     mapping_.time(double{kChainSteps} * options_.cells, [&] { each_step(percentiles); });
-    // MEAN
+    const MapQuestion mean{{{Statistic::Kind::kMean}}, percentiles.planes};
+    averaging_.time(double{kChainSteps} * options_.cells, [&] { each_step(mean); });
     one_cell_.time(1e3, [&] {
       const History own = history(0);
       summaries_->map(own, StepSet().set(), percentiles, {&cells[own.strip.cells / 2], 1}, out);

@@ -1,12 +1,14 @@
 #include "estimator/binned/summaries.h"
 
-#include <utility>
-
 #include "estimator/answer_rules.h"
 #include "estimator/binned/counter.h"
 #include "estimator/binned/kept_values.h"
+#include "estimator/binned/map_sheet.h"
+#include "estimator/binned/moments.h"
+#include "estimator/binned/products.h"
 #include "estimator/binned/ranked.h"
 #include "estimator/binned/summary_bytes.h"
+#include "platform/base/leb128.h"
 
 namespace quorra::estimator::binned {
 namespace {
@@ -39,77 +41,79 @@ template <class Real>
 class FieldSummaries final : public Summaries {
  public:
   explicit FieldSummaries(const Spec& spec)
-      : percentiles_(spec.options.percentiles),
+      : options_(spec.options),
         scale_(spec),
         dry_(to_value<Real>(scale_.dry())),
         dry_place_(scale_.place_of(scale_.dry())),
         kept_(kept_cells_of(spec)),
         format_{kept_, spec.precision} {}
 
-  bool needs_run_ids() const override { return false; }
+  bool needs_run_ids() const override { return !options_.inputs.empty(); }
 
   void count(const History& history, StepSet steps, ByStep<Bytes>& summaries) const override {
     const StepSet wet = wet_steps(history, steps);
-    ByStep<Bytes> histograms, counted;  // the history may be a view of `summaries`
+    ByStep<Bytes> histograms, products, counted;  // the history may be a view of `summaries`
     if (wet.any()) {
       const auto counter = make_counter(history, wet, format_);
+      const auto sums = needs_run_ids()
+                            ? std::make_unique<Products<Real>>(scale_, options_, history, wet)
+                            : nullptr;
       for (uint32_t block = 0; block < blocks_in(history.strip.cells); ++block) {
         for_each_step(wet, [&](uint32_t step) {
           counter->go_to(block, step);
           counter->write(histograms[step]);
+          if (sums)
+            put_sized(std::as_bytes(sums->of(block, step, counter->new_codes())), products[step]);
         });
       }
     }
     for_each_step(wet, [&](uint32_t step) {
-      SummaryPieces{kept_values(history, step, format_, dry_bytes()), histograms[step]}.write(
-          counted[step]);
+      SummaryPieces{kept_values(history, step, format_, dry_bytes()), histograms[step],
+                    products[step]}
+          .write(counted[step]);
     });
     for_each_step(steps, [&](uint32_t step) { summaries[step] = std::move(counted[step]); });
   }
 
   void check(const Question& question, uint32_t runs) const override {
     if (const auto* map = std::get_if<MapQuestion>(&question)) {
-      for (const Statistic& statistic : map->statistics) check_ranked(statistic);
+      for (const Statistic& statistic : map->statistics) {
+        if (!is_moment(statistic)) check_ranked(statistic);
+      }
       check_planes_and_stride(*map);
+      if (asks_for_moments(*map)) moments::check_regression(*map, runs, options_.inputs.size());
     } else if (const auto* accuracy = std::get_if<AccuracyQuestion>(&question)) {
       check_stride(*accuracy);
     } else if (const auto* confidence = std::get_if<ConfidenceQuestion>(&question)) {
-      check_ranks(*confidence, percentiles_.size(), runs);
+      check_ranks(*confidence, options_.percentiles.size(), runs);
     }
   }
 
   void map(const History& history, StepSet steps, const MapQuestion& question,
            std::span<const uint16_t> cells, Bytes& out) const override {
-    const size_t plane_bytes = cells.size() * sizeof(Real);
-    const size_t step_bytes = question.statistics.size() * question.planes.size() * plane_bytes;
-    if (step_bytes == 0) return;
-    ByStep<size_t> starts{};
-    size_t end = out.size();
-    for_each_step(steps,
-                  [&](uint32_t step) { starts[step] = std::exchange(end, end + step_bytes); });
-    out.resize(end);
-
+    MapSheet<Real> sheet(question, steps, cells.size(), out);
     const uint32_t runs = runs_of(history);
+    if (runs == 0) return sheet.clear();
+    const StepSet wet = wet_steps(history, steps);
     const auto statistics = ranked(question.statistics, runs, question.rounded);
-    // Gives so many consecutive cells the figures of one histogram.
-    const auto put = [&](uint32_t step, size_t first, size_t count, const Histogram& histogram) {
-      std::byte* plane_start = &out[starts[step] + first * sizeof(Real)];
-      for (const RankedStatistic<Real>& statistic : statistics) {
-        const Reading<Real> reading = runs > 0 ? statistic.read(histogram) : kNoReading;
-        for (const Plane plane : question.planes) {
-          for (size_t i = 0; i < count; ++i)
-            std::memcpy(plane_start + i * sizeof(Real), &reading[size_t(plane)], sizeof(Real));
-          plane_start += plane_bytes;
-        }
+    const auto moments = asks_for_moments(question) ? std::make_unique<MomentReader<Real>>(
+                                                          scale_, options_, history, wet, question)
+                                                    : nullptr;
+    const auto put = [&](uint32_t step, size_t index, const Histogram& histogram) {
+      if (moments) moments->choose(cells[index], histogram);
+      for (size_t i = 0; i < statistics.size(); ++i) {
+        sheet.put(
+            step, i, index,
+            statistics[i] ? statistics[i]->read(histogram) : moments->read(question.statistics[i]));
       }
     };
-    const StepSet wet = wet_steps(history, steps);
-    for_each_step(steps & ~wet, [&](uint32_t step) {
-      put(step, 0, cells.size(), {{}, runs, dry_place_});
+    for_each_step(cells.empty() ? 0 : steps & ~wet, [&](uint32_t step) {
+      put(step, 0, {{}, runs, dry_place_});
+      sheet.repeat_first(step);
     });
-    for_each_histogram(history, wet, cells,
-                       [&](uint32_t step, size_t index, const Histogram& histogram) {
-                         put(step, index, 1, histogram);
+    for_each_histogram(history, wet, cells, put,
+                       [&](uint32_t block, uint32_t step, const NewCodes& codes) {
+                         if (moments) moments->go_to(block, step, codes);
                        });
   }
 
@@ -133,7 +137,7 @@ class FieldSummaries final : public Summaries {
            AccuracySummary& answer) const override {
     AccuracySummary summary;
     std::vector<Statistic> asked;
-    for (const double percentile : percentiles_) {
+    for (const double percentile : options_.percentiles) {
       summary.percentiles.push_back({.percentile = percentile});
       asked.push_back({Statistic::Kind::kPercentile, percentile});
     }
@@ -152,13 +156,13 @@ class FieldSummaries final : public Summaries {
           examined && question.rounded && is_unresolved(histogram, runs_of(history));
       const auto series = std::ranges::find(kept, place.cell, &KeptSeries::cell);
       for (size_t i = 0; i < statistics.size(); ++i) {
-        const auto [estimate, lower, upper, bound] = statistics[i].read(histogram);
+        const auto [estimate, lower, upper, bound] = statistics[i]->read(histogram);
         if (examined) tally_bound(bound, place, summary.percentiles[i]);
         if (series != kept.end())
           tally_measured(series->values, estimate, lower, upper, i, summary);
       }
     };
-    for_each_histogram(history, StepSet().set(step), cells, tally);
+    for_each_histogram(history, StepSet().set(step), cells, tally, [](auto&&...) {});
     answer.merge(summary);
   }
 
@@ -175,8 +179,9 @@ class FieldSummaries final : public Summaries {
     for (KeptSeries& series : all_kept(history, step)) {
       if (!kept_.is_sampled(series.cell, history.strip.first_step + step)) continue;
       if (!sort_for_confidence(question, series)) continue;
-      for (size_t i = 0; i < percentiles_.size(); ++i) {
-        const auto exact = static_cast<Real>(exact_quantile(series.values, percentiles_[i]));
+      for (size_t i = 0; i < options_.percentiles.size(); ++i) {
+        const auto exact =
+            static_cast<Real>(exact_quantile(series.values, options_.percentiles[i]));
         answer.push_back(
             confidence_of(series.values, question.ranks[i], scale_.bin_of(to_key(exact)).centre()));
       }
@@ -184,8 +189,12 @@ class FieldSummaries final : public Summaries {
   }
 
  private:
-  static constexpr Real kNaN = std::numeric_limits<Real>::quiet_NaN();
-  static constexpr Reading<Real> kNoReading = {kNaN, kNaN, kNaN, kNaN};
+  bool is_moment(const Statistic& statistic) const {
+    return options_.moments && moments::is_given(statistic, options_.inputs.size());
+  }
+  bool asks_for_moments(const MapQuestion& question) const {
+    return std::ranges::any_of(question.statistics, [&](Statistic one) { return is_moment(one); });
+  }
 
   ByteView dry_bytes() const { return std::as_bytes(std::span(&dry_, 1)); }
 
@@ -193,11 +202,12 @@ class FieldSummaries final : public Summaries {
     return kept_series(history, step, format_, dry_bytes(), 0, UINT64_MAX);
   }
 
-  std::vector<RankedStatistic<Real>> ranked(std::span<const Statistic> statistics, uint32_t runs,
-                                            bool rounded) const {
-    std::vector<RankedStatistic<Real>> all;
-    for (const Statistic& statistic : statistics)
-      all.emplace_back(scale_, statistic, std::max(runs, 1u), rounded);
+  // There is none for a moment.
+  auto ranked(std::span<const Statistic> statistics, uint32_t runs, bool rounded) const {
+    std::vector<std::optional<RankedStatistic<Real>>> all(statistics.size());
+    for (size_t i = 0; i < all.size(); ++i) {
+      if (!is_moment(statistics[i])) all[i].emplace(scale_, statistics[i], runs, rounded);
+    }
     return all;
   }
 
@@ -219,9 +229,9 @@ class FieldSummaries final : public Summaries {
            has_few_floats(low.first, high.last);
   }
 
-  // Calls visit(step, index in `cells`, histogram).
+  // Calls visit(step, index in `cells`, histogram), after begin(block, step, its new codes).
   void for_each_histogram(const History& history, StepSet steps, std::span<const uint16_t> cells,
-                          auto visit) const {
+                          auto visit, auto begin) const {
     if (steps.none()) return;
     const auto counter = make_counter(history, steps, format_);
     for (size_t first = 0, end = 0; first < cells.size(); first = end) {
@@ -229,6 +239,7 @@ class FieldSummaries final : public Summaries {
       while (end < cells.size() && cells[end] / kBlockCells == block) ++end;
       for_each_step(steps, [&](uint32_t step) {
         counter->go_to(block, step);
+        begin(block, step, counter->new_codes());
         const ByLane<WetCounts>& counts = counter->read();
         for (size_t i = first; i < end; ++i)
           visit(step, i, Histogram(counts[cells[i] % kBlockCells], runs_of(history), dry_place_));
@@ -236,7 +247,7 @@ class FieldSummaries final : public Summaries {
     }
   }
 
-  std::vector<double> percentiles_;
+  EstimatorSpec options_;
   Scale<Real> scale_;
   Real dry_;
   Code dry_place_;

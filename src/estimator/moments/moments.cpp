@@ -19,8 +19,6 @@ HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::moments::HWY_NAMESPACE {
 namespace {
 
-using Kind = Statistic::Kind;
-
 // The sums are given this for a dry mark, so that a series' range shows for ever that it had one.
 template <class Real>
 constexpr Real kDry = std::numeric_limits<Real>::max();
@@ -56,25 +54,8 @@ class Reader {
   }
 
   Figures read(const Statistic& statistic) const {
-    if (!series_) return kNoFigures;
-    switch (statistic.kind) {
-      case Kind::kMean:
-        return series_->mean();
-      case Kind::kDeviation:
-        return series_->deviation();
-      case Kind::kSkewness:
-        return series_->skewness();
-      case Kind::kKurtosis:
-        return series_->kurtosis();
-      case Kind::kSensitivity:
-        return has_shares_ ? shares_->share(size_t(statistic.argument)) : kNoFigures;
-      case Kind::kUnexplained:
-        return has_shares_ ? shares_->unexplained() : kNoFigures;
-      case Kind::kMainInput:
-        return has_shares_ ? shares_->main_input() : kNoFigures;
-      default:
-        return kNoFigures;
-    }
+    return series_ ? figures_of(statistic, *series_, has_shares_ ? &*shares_ : nullptr)
+                   : kNoFigures;
   }
 
  private:
@@ -88,20 +69,6 @@ class Reader {
   std::optional<TileShares> shares_;
   bool solved_ = false, has_shares_ = false;
 };
-
-// Bounds are rounded outwards, and NaN always has the same bits.
-template <class Real>
-Real in_plane(const Figures& figures, Plane plane) {
-  constexpr Real kInfinity = std::numeric_limits<Real>::infinity();
-  if (size_t(plane) >= figures.size() || std::isnan(figures[size_t(plane)])) {
-    return std::numeric_limits<Real>::quiet_NaN();
-  }
-  const double estimate = figures.front();
-  const double lost = plane == Plane::kRankErrorBound ? std::abs(Real(estimate) - estimate) : 0;
-  const double figure = figures[size_t(plane)] + lost;
-  if (plane == Plane::kEstimate || figure == 0 || figures.back() == 0) return Real(figure);
-  return std::nextafter(Real(figure), plane == Plane::kLower ? -kInfinity : kInfinity);
-}
 
 template <class Real>
 class MomentsSupplement final : public Supplement {
@@ -186,8 +153,7 @@ class MomentsSupplement final : public Supplement {
   }
 
   bool gives(const Statistic& statistic) const override {
-    const Option option = about(statistic.kind).needs;
-    return option == Option::kMoments || (option == Option::kSensitivity && !inputs_.empty());
+    return is_given(statistic, inputs_.size());
   }
 
   void answer(const Slab& slab, const SlabState& state, const MapQuestion& question,
@@ -220,18 +186,7 @@ class MomentsSupplement final : public Supplement {
 
   void check(const MapQuestion& question, uint32_t runs) const {
     if (question.stride == 0) throw UserError("a stride of 0 selects no cells. Use 1 or more.");
-    const Regression& regression = question.regression;
-    for (const auto& [kind, input] : question.statistics) {
-      if (about(kind).needs == Option::kSensitivity && regression.runs != runs) {
-        throw UserError("the question's regression is not of this epoch.");
-      }
-      if (kind == Kind::kSensitivity && !(input >= 0 && input < double(inputs_.size()))) {
-        throw UserError("the question names an unknown input.");
-      }
-    }
-    if (!regression.fits(inputs_.size())) {
-      throw UserError("the question's regression is not of this field.");
-    }
+    check_regression(question, runs, inputs_.size());
   }
 
   uint64_t seed_;

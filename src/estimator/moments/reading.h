@@ -19,20 +19,25 @@ inline Figures between(double estimate, double lower, double upper) {
   return {estimate, lower, upper, std::max(estimate - lower, upper - estimate)};
 }
 
+inline Figures share_within(double share, double margin) {
+  return {share, std::max(share - margin, 0.0), std::min(share + margin, 1.0), margin};
+}
+
 // One series. The bounds hold for certain, since no value was moved by more than `moved_`.
 class SeriesMoments {
  public:
-  // `rounding` is the most by which a value was changed before it was given a level.
+  // `rounding` is the most by which a value was changed before it was given a level, and
+  // `levelling` the share of the range by which it was changed after that.
   template <class Real>
-  SeriesMoments(const TileSums<Real>& tile, size_t lane, double runs, double rounding)
+  SeriesMoments(const TileSums<Real>& tile, size_t lane, double runs, double rounding,
+                double levelling = kMostMoved)
       : low_(tile.ranges.low[lane]),
         high_(tile.ranges.high[lane]),
         origin_(tile.moments.origin[lane]),
         rounding_(rounding + (low_ == high_ ? 0 : lost_in_arithmetic(std::max(-low_, high_)))),
         unit_(1 / scale_of(low_, high_)),
-        moved_(low_ == high_
-                   ? 0
-                   : (kMostMoved * (high_ * 0.5 - low_ * 0.5) + rounding_ * 0.5) / unit_) {
+        moved_(low_ == high_ ? 0
+                             : (levelling * (high_ * 0.5 - low_ * 0.5) + rounding_ * 0.5) / unit_) {
     const auto about_origin = [&](size_t power) {
       return tile.moments.powers[power - 1][lane] / runs;
     };
@@ -41,6 +46,15 @@ class SeriesMoments {
     third_ = about_origin(3) - m * (3 * about_origin(2) - 2 * m * m);
     fourth_ = about_origin(4) - m * (4 * about_origin(3) - m * (6 * about_origin(2) - 3 * m * m));
     fourth_ = std::max(fourth_, second_ * second_);
+  }
+
+  // The same series, with bounds that allow for only this share of `rounding`. Those of the mean
+  // need only the mean of the values' changes, and those of the deviation their root mean square.
+  SeriesMoments rounded_by(double share) const {
+    SeriesMoments less = *this;
+    const double spared = (1 - share) * (rounding_ - lost_in_arithmetic(std::max(-low_, high_)));
+    if (low_ < high_) less.moved_ -= spared * 0.5 / unit_ * (1 - 0x1p-40);
+    return less;
   }
 
   // In the units of the sums.
@@ -111,7 +125,8 @@ class TileShares {
     }
   }
 
-  template <class Real>
+  // For the tile's first lanes.
+  template <size_t kLanes = kTileCells, class Real>
   void solve(const TileSums<Real>& tile) {
     const size_t terms = inputs_ * kDegree;
     for (size_t a = 0; a < terms; ++a) {
@@ -119,7 +134,7 @@ class TileShares {
       for (size_t b = 0; b <= a % kDegree; ++b) {
         const double weight = fit_.orthonormal[a * kDegree + b];
         const double mean = fit_.means[a - a % kDegree + b];
-        for (size_t lane = 0; lane < kTileCells; ++lane) {
+        for (size_t lane = 0; lane < kLanes; ++lane) {
           sum[lane] +=
               weight * (tile.products[a / kDegree][b][lane] - mean * tile.moments.powers[0][lane]);
         }
@@ -132,9 +147,9 @@ class TileShares {
       Lanes<double> slope{};
       for (size_t b = 0; b < terms; ++b) {
         const double weight = fit_.inverse[a * terms + b];
-        for (size_t lane = 0; lane < kTileCells; ++lane) slope[lane] += weight * centred_[b][lane];
+        for (size_t lane = 0; lane < kLanes; ++lane) slope[lane] += weight * centred_[b][lane];
       }
-      for (size_t lane = 0; lane < kTileCells; ++lane) {
+      for (size_t lane = 0; lane < kLanes; ++lane) {
         explained_[lane] += slope[lane] * centred_[a][lane];
         squares_[a / kDegree][lane] += slope[lane] * slope[lane];
       }
@@ -164,7 +179,7 @@ class TileShares {
     const double share = shares_[input];
     const double margin =
         kLeastMargin + for_noise(input) + for_tails(input) + for_dependence(input);
-    return {share, std::max(share - margin, 0.0), std::min(share + margin, 1.0), margin};
+    return share_within(share, margin);
   }
 
   Figures unexplained() const { return {unexplained_, kUnknown, kUnknown, kUnknown}; }
@@ -269,5 +284,64 @@ class TileShares {
   std::array<double, kMostInputs> shares_{}, unseen_{};
   double sum_of_squares_ = 0, noise_ = 0, unexplained_ = 0, kurtosis_ = 0, unseen_in_inputs_ = 0;
 };
+
+// `shares` has chosen that series. It is null if there are none.
+inline Figures figures_of(const Statistic& statistic, const SeriesMoments& series,
+                          const TileShares* shares) {
+  using Kind = Statistic::Kind;
+  switch (statistic.kind) {
+    case Kind::kMean:
+      return series.mean();
+    case Kind::kDeviation:
+      return series.deviation();
+    case Kind::kSkewness:
+      return series.skewness();
+    case Kind::kKurtosis:
+      return series.kurtosis();
+    case Kind::kSensitivity:
+      return shares ? shares->share(size_t(statistic.argument)) : kNoFigures;
+    case Kind::kUnexplained:
+      return shares ? shares->unexplained() : kNoFigures;
+    case Kind::kMainInput:
+      return shares ? shares->main_input() : kNoFigures;
+    default:
+      return kNoFigures;
+  }
+}
+
+// Bounds are rounded outwards, and NaN always has the same bits.
+template <class Real>
+Real in_plane(const Figures& figures, Plane plane) {
+  constexpr Real kInfinity = std::numeric_limits<Real>::infinity();
+  if (size_t(plane) >= figures.size() || std::isnan(figures[size_t(plane)])) {
+    return std::numeric_limits<Real>::quiet_NaN();
+  }
+  const double estimate = figures.front();
+  const double lost = plane == Plane::kRankErrorBound ? std::abs(Real(estimate) - estimate) : 0;
+  const double figure = figures[size_t(plane)] + lost;
+  if (plane == Plane::kEstimate || figure == 0 || figures.back() == 0) return Real(figure);
+  return std::nextafter(Real(figure), plane == Plane::kLower ? -kInfinity : kInfinity);
+}
+
+// For a field that has moments, and sensitivity to so many inputs.
+inline bool is_given(const Statistic& statistic, size_t inputs) {
+  const Option option = about(statistic.kind).needs;
+  return option == Option::kMoments || (option == Option::kSensitivity && inputs > 0);
+}
+
+inline void check_regression(const MapQuestion& question, uint32_t runs, size_t inputs) {
+  const Regression& regression = question.regression;
+  for (const auto& [kind, input] : question.statistics) {
+    if (about(kind).needs == Option::kSensitivity && regression.runs != runs) {
+      throw UserError("the question's regression is not of this epoch.");
+    }
+    if (kind == Statistic::Kind::kSensitivity && !(input >= 0 && input < double(inputs))) {
+      throw UserError("the question names an unknown input.");
+    }
+  }
+  if (!regression.fits(inputs)) {
+    throw UserError("the question's regression is not of this field.");
+  }
+}
 
 }  // namespace quorra::estimator::moments

@@ -1,0 +1,106 @@
+#include "estimator/binned/moments.h"
+
+#include <utility>
+
+namespace quorra::estimator::binned {
+namespace {
+
+// Covers the rounding of the sums, as a share of the series' range.
+constexpr double kLostInSums = 0x1p-30;
+
+}  // namespace
+
+template <class Real>
+MomentReader<Real>::MomentReader(const Scale<Real>& scale, const EstimatorSpec& options,
+                                 const History& history, StepSet steps, const MapQuestion& question)
+    : regression_(question.regression),
+      runs_(history.counted + history.later),
+      centres_(scale, question.rounded) {
+  if (options.dry_mark) mark_ = scale.place_of(to_key(static_cast<Real>(*options.dry_mark)));
+  const auto needs_shares = [](Statistic one) {
+    return about(one.kind).needs == Option::kSensitivity;
+  };
+  if (regression_.inverse.empty() || std::ranges::none_of(question.statistics, needs_shares))
+    return;
+  products_.emplace(scale, options, history, steps);
+  shares_.emplace(regression_, options.inputs.size());
+}
+
+template <class Real>
+void MomentReader<Real>::go_to(uint32_t block, uint32_t step, const NewCodes& codes) {
+  if (products_) block_products_ = products_->of(block, step, codes);
+}
+
+template <class Real>
+void MomentReader<Real>::choose(uint32_t cell, const Histogram& histogram) {
+  if (mark_ && histogram.up_to(*mark_) != histogram.up_to(*mark_ - 1)) return series_.reset();
+  const auto centre_at = [&](uint32_t rank) { return centres_[histogram.at(rank).code].centre; };
+  const double low = centre_at(1), origin = centre_at((runs_ + 1) / 2), high = centre_at(runs_);
+  const double scale = moments::scale_of(low, high);
+
+  std::array<double, 4> powers{};
+  double reach = 0, reaches = 0, squares = 0;  // the sums are in shares of `reach`
+  const auto add = [&](Code code, double count) {
+    const auto& bin = centres_[code];
+    const double y = (bin.centre * 0.5 - origin * 0.5) * scale, square = y * y;
+    powers[0] += count * y, powers[1] += count * square;
+    powers[2] += count * square * y, powers[3] += count * square * square;
+    if (bin.reach > reach) {
+      const double shrink = std::exchange(reach, bin.reach) / bin.reach;
+      reaches *= shrink, squares *= shrink * shrink;
+    }
+    const double share = bin.reach > 0 ? bin.reach / reach : 0;
+    reaches += count * share, squares += count * share * share;
+  };
+  if (histogram.dry_runs() > 0) add(kDry, histogram.dry_runs());
+  histogram.for_each_wet(add);
+  reach_ = reach, mean_reach_ = reaches / runs_, mean_square_reach_ = squares / runs_;
+
+  sums_.ranges.low[0] = low, sums_.ranges.high[0] = high, sums_.moments.origin[0] = origin;
+  for (size_t power = 0; power < powers.size(); ++power)
+    sums_.moments.powers[power][0] = powers[power];
+  series_.emplace(sums_, 0, runs_, reach, kLostInSums);
+  has_shares_ = !block_products_.empty() && series_->scaled_variance() > 0;
+  if (has_shares_) choose_shares(cell % kBlockCells, scale);
+}
+
+// Moves the products to the origin and the scale of the series' other sums.
+template <class Real>
+void MomentReader<Real>::choose_shares(uint32_t lane, double scale) {
+  const double origin = products_->summand(sums_.moments.origin[0]) * scale;
+  for (size_t term = 0; term < block_products_.size(); ++term) {
+    const double sum =
+        block_products_[term][lane] * scale - origin * regression_.means[term] * runs_;
+    sums_.products[term / kDegree][term % kDegree][0] =
+        static_cast<float>(sum * (0.5 / Products<Real>::kShrink));
+  }
+  shares_->template solve<1>(sums_);
+  shares_->choose(0, *series_);
+}
+
+template <class Real>
+Reading<Real> MomentReader<Real>::read(const Statistic& statistic) const {
+  using Kind = Statistic::Kind;
+  moments::Figures figures = moments::kNoFigures;
+  if (series_) {
+    const double share = statistic.kind == Kind::kMean        ? mean_reach_
+                         : statistic.kind == Kind::kDeviation ? std::sqrt(mean_square_reach_)
+                                                              : 1;
+    figures = figures_of(statistic, series_->rounded_by(share), has_shares_ ? &*shares_ : nullptr);
+  }
+  if (series_ && has_shares_ && statistic.kind == Kind::kSensitivity) {
+    // Bins that are wide for the series' spread hide so much of its variance, or add it.
+    const double ratio = reach_ / series_->deviation().front();
+    figures = moments::share_within(
+        figures.front(), figures.back() + std::min(mean_square_reach_ * ratio * ratio, 1.0));
+  }
+  Reading<Real> reading;
+  for (size_t plane = 0; plane < kPlanes; ++plane)
+    reading[plane] = moments::in_plane<Real>(figures, Plane(plane));
+  return reading;
+}
+
+template class MomentReader<float>;
+template class MomentReader<double>;
+
+}  // namespace quorra::estimator::binned
