@@ -143,9 +143,8 @@ class Trial {
   };
 
   void add(uint32_t run) {
-    ByStep<Bytes> values;
+    ByStep<Bytes> values, parts;
     const size_t bytes = size_t{options_.cells} * (options_.float64 ? 8 : 4);
-    ByStep<Bytes>& parts = log_.emplace_back();
     for (uint32_t step = 0; step < kChainSteps; ++step) {
       const std::byte* const own = solver_.values(run, step);
       values[step].assign(own, own + bytes);
@@ -162,17 +161,29 @@ class Trial {
       for (uint32_t step = 0; step < kChainSteps; ++step)
         codec_->check({0, options_.cells, step}, parts[step]);
     });
-    const auto place = static_cast<uint32_t>(ids_.size());
-    for (uint32_t step = 0; step < kChainSteps; ++step) {
-      part_bytes_ += parts[step].size();
-      parts[step].reserve(parts[step].size() + kReadSlack);
-      for_each_strip(parts[step], [&](uint64_t strip, ByteView codes) {
-        std::vector<History::WetRun>& wet = strips_[strip].wet;
-        if (wet.empty() || wet.back().place != place) wet.push_back({place});
-        wet.back().codes[step] = codes;
-      });
-    }
+    log(parts);
     ids_.push_back(run);
+  }
+
+  // As in a record, the steps of each strip lie together.
+  void log(const ByStep<Bytes>& parts) {
+    std::vector<ByStep<ByteView>> by_strip(strips_.size());
+    size_t bytes = 0;
+    for (uint32_t step = 0; step < kChainSteps; ++step) {
+      bytes += parts[step].size();
+      for_each_strip(parts[step],
+                     [&](uint64_t strip, ByteView codes) { by_strip[strip][step] = codes; });
+    }
+    part_bytes_ += bytes;
+    std::byte* record = log_.emplace_back(bytes + kReadSlack).data();
+    for (size_t strip = 0; strip < strips_.size(); ++strip) {
+      if (std::ranges::all_of(by_strip[strip], &ByteView::empty)) continue;
+      for (ByteView& codes : by_strip[strip]) {
+        record = std::ranges::copy(codes, record).out;
+        codes = {record - codes.size(), record};
+      }
+      strips_[strip].wet.push_back({static_cast<uint32_t>(ids_.size()), by_strip[strip]});
+    }
   }
 
   History history(uint32_t strip) const {
@@ -228,7 +239,7 @@ class Trial {
   std::unique_ptr<const PartCodec> codec_;
   std::unique_ptr<const Summaries> summaries_;
   std::vector<Held> strips_{strips_in(options_.cells)};
-  std::vector<ByStep<Bytes>> log_;
+  std::vector<Bytes> log_;
   std::vector<uint32_t> ids_;
   uint32_t counted_ = 0;
   size_t part_bytes_ = 0;
