@@ -22,9 +22,10 @@ These were weighed by argument. None was measured.
 
 `launcher/code` is a record beside the ledger's model, so a stored study gains it at its next start and its ledger is unchanged.
 
-**Data.** The launcher records a digest of every file in a package, except modules, hidden files, caches, logs and documents. A lone module that uses `__file__` brings the files beside it. An edit or a removal is refused before the next attempt, and running attempts compare sizes and times before they count.
+**Data.** The launcher records a digest of every file in a package, except modules, hidden files, caches, logs and documents. A lone module that uses `__file__` brings the files beside it, and the folders there whose names it spells. An edit or a removal is refused before the next attempt, and running attempts compare sizes and times before they count.
 
 **Outputs.** Every run does much the same, so the files that appear before the first counted job has ended show which kinds the runs make. A kind is a new folder, a suffix that no data in that folder has, or a numbered series. Any other new file is refused. One without a number, beside data of the same suffix, is refused even during the first job, since that is what a wildcard would take. The solver's library lists those folders at `finish`, so that an attempt in flight cannot count with such a file.
+After the first job, a folder that has data but no module and no output takes no new file of any kind unjudged. The attempts in flight do not count, and the launcher refuses the file unless it is a document.
 
 **Modules.** Python gives the library each file in `sys.modules` that is not installed, at `save` and `finish`. If the file's `ctime` is earlier than the record, the run counts, and its report tells the launcher the digest. Otherwise the attempt does not count, and the launcher decides: it stops the study if runs have counted, and else records the file and tries again. From then on the launcher compares digests, so a clock that is ahead costs one attempt. A module in a cache, or in a folder that is no older than the attempt, was generated by a run and is passed over.
 
@@ -32,5 +33,5 @@ These were weighed by argument. None was measured.
 
 ## Limits
 
-Data of a new kind that the user adds during the first job is taken for an output. So is a numbered file of a new kind that is added while the launcher runs. In a package that only the job finds, so is data that the user edits before the first job has reported it.
+Data of a new kind that the user adds during the first job is taken for an output. So is a numbered file of a new kind that is added beside modules or outputs while the launcher runs. In a package that only the job finds, so is data that the user edits before the first job has reported it.
 A run that rewrites a recorded file stops the study, since another run may be reading it.

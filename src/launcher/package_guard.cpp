@@ -12,6 +12,26 @@ namespace quorra::launcher {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// Those that begin a path in quotes, as in `HERE / "data"` or f"{HERE}/data/{name}".
+std::set<fs::path> folders_spelt_in(const std::string& code, const fs::path& place) {
+  std::set<fs::path> folders;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(place, error)) {
+    if (!entry.is_directory(error) || study::is_never_data(entry.path())) continue;
+    const std::string name = entry.path().filename();
+    for (const char* before : {"\"", "'", "\"/", "'/", "\"./", "'./", "}/"}) {
+      for (const char after : {'"', '\'', '/'}) {
+        if (code.find(before + name + after) != code.npos) folders.insert(entry.path());
+      }
+    }
+  }
+  return folders;
+}
+
+}  // namespace
+
 void PackageGuard::read_record() {
   record_ = study::CodeRecord::read(study_dir_).value_or(study::CodeRecord());
 }
@@ -37,8 +57,20 @@ PackageGuard::Verdict PackageGuard::check(const Found& found, bool has_counted_r
   for (const auto& [top, package] : packages) {
     Listing data;
     std::set<fs::path> seen;
-    list_data(top, package.is_whole, found.hides_modules, seen, data);
-    if (std::ranges::count(record_.packages, top.native()) == 0) record_data(top, package, data);
+    const auto take = [&](const fs::path& folder, bool is_whole) {
+      Listing part;
+      list_data(folder, is_whole, found.hides_modules, seen, part);
+      if (std::ranges::count(record_.packages, folder.native()) == 0) {
+        record_.packages.push_back(folder);
+        record_data(top, package, part);
+      }
+      data.merge(part);
+    };
+    take(top, package.is_whole);
+    for (const fs::path& folder : package.folders) {
+      if (!package.is_whole && !packages.contains(folder) && may_hold_data(folder))
+        take(folder, true);
+    }
     check_data(top, data);
   }
   has_looked_ = true;
@@ -53,6 +85,8 @@ const PackageGuard::Module& PackageGuard::read_module(const fs::path& file,
   if (is_new || known->second.state != state) {
     const std::string text = start_of(file, state.size);
     known->second = {state, checksum(bytes_of(text)), text.find("__file__") != text.npos};
+    if (known->second.finds_itself)
+      known->second.folders = folders_spelt_in(text, file.parent_path());
   }
   return known->second;
 }
@@ -66,8 +100,9 @@ void PackageGuard::add_package_of(const fs::path& module, Package kind, Packages
     if (!state || !read_module(module, *state).finds_itself) return;
     top = module.parent_path();
     kind.is_whole = false;
+    kind.folders = read_module(module, *state).folders;
   }
-  packages.emplace(top, kind);
+  packages.emplace(top, kind).first->second.folders.merge(kind.folders);
 }
 
 void PackageGuard::check_modules(const Found& found, bool has_counted_runs, Packages& packages) {
@@ -131,6 +166,11 @@ void PackageGuard::check_module(const std::vector<study::ImportReport>& reports,
   if (was_written) verdict_.watched.push_back({path, *state});
 }
 
+bool PackageGuard::may_hold_data(const fs::path& folder) const {
+  return !record_.is_output(folder / "-") && !is_environment(folder) &&
+         !is_same_file(folder, home_) && !study::StudyDirectory::holds_study(folder);
+}
+
 void PackageGuard::list_data(const fs::path& folder, bool is_whole, bool with_modules,
                              std::set<fs::path>& seen, Listing& data) const {
   std::error_code error;
@@ -144,16 +184,14 @@ void PackageGuard::list_data(const fs::path& folder, bool is_whole, bool with_mo
       continue;
     if (!entry.is_directory(error)) {
       if (const auto state = study::FileState::of(path)) data[path] = *state;
-    } else if (is_whole && !record_.is_output(path / "-") && !is_environment(path) &&
-               !is_same_file(path, home_) && !study::StudyDirectory::holds_study(path)) {
+    } else if (is_whole && may_hold_data(path)) {
       list_data(path, true, with_modules, seen, data);
     }
   }
 }
 
 // A package that a solver has reported has been used by then, so its newer files are the runs'.
-void PackageGuard::record_data(const fs::path& top, Package package, const Listing& data) {
-  record_.packages.push_back(top);
+void PackageGuard::record_data(const fs::path& top, const Package& package, const Listing& data) {
   const auto is_the_runs = [&](study::FileState state) {
     return package.was_reported && state.written_ns > record_.since_ns;
   };
@@ -178,7 +216,9 @@ void PackageGuard::check_data(const fs::path& top, const Listing& data) {
     } else if (!record_.is_output(path)) {
       // Every run does much the same, so the first ones show which kinds of file the runs make.
       const bool is_numbered = study::is_numbered(path), is_apart = !record_.has_data_like(path);
-      if (record_.is_learning ? is_numbered || is_apart : has_looked_ && is_numbered && is_apart) {
+      if (record_.is_learning ? is_numbered || is_apart
+                              : has_looked_ && is_numbered && is_apart &&
+                                    !record_.holds_only_data(path.parent_path())) {
         record_.learn_output(path, top);
       } else if (digest_(path, state) != 0) {
         object(path, "added");

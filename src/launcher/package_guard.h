@@ -43,15 +43,17 @@ class PackageGuard {
   struct Package {
     bool is_whole = true;  // or else only the files beside a lone module
     bool was_reported = false;
+    std::set<std::filesystem::path> folders;  // beside a lone module, which spells their names
   };
   using Packages = std::map<std::filesystem::path, Package>;
 
   void add_package_of(const std::filesystem::path& module, Package kind, Packages& packages);
   void check_modules(const Found& found, bool has_counted_runs, Packages& packages);
   void check_module(const std::vector<study::ImportReport>& reports, bool has_counted_runs);
+  bool may_hold_data(const std::filesystem::path& folder) const;
   void list_data(const std::filesystem::path& folder, bool is_whole, bool with_modules,
                  std::set<std::filesystem::path>& seen, Listing& data) const;
-  void record_data(const std::filesystem::path& top, Package package, const Listing& data);
+  void record_data(const std::filesystem::path& top, const Package& package, const Listing& data);
   void check_data(const std::filesystem::path& top, const Listing& data);
   void object(const std::string& file, const char* change);
 
@@ -59,6 +61,8 @@ class PackageGuard {
     study::FileState state;
     uint64_t digest = 0;
     bool finds_itself = false;
+    std::set<std::filesystem::path>
+        folders;  // beside it, if it finds itself and spells their names
   };
   const Module& read_module(const std::filesystem::path& file, study::FileState state);
 

@@ -1,4 +1,4 @@
-"""While busy ranks restart, the study waits for them. It sheds no rank, and loses no run.
+"""While busy ranks restart, the study waits for them. It sheds no rank early, and loses no run.
 
 These tests share the machine, so they only print how long the study was delayed. `RestartUnderLoad`
 in tests/sim/scenarios/stalls_test.cpp limits that delay, in simulated time.

@@ -322,3 +322,39 @@ def test_an_edit_of_a_lone_module_or_of_its_data_is_refused(
     data.write_text("1")
     module.write_text("K = 22\n")
     assert "flood.py was changed" in extend(cluster, 2).stderr
+
+
+@each_finder
+def test_an_edit_in_a_folder_that_a_lone_module_names_is_refused(
+    make_cluster: MakeCluster, finder: str
+) -> None:
+    code = "K = float((HERE / 'tables' / NAME).read_text())"
+    lines = "import flood\nsend(flood.K)"
+    cluster, package = study_with_package(make_cluster, finder, code, lines, count=1)
+    (package / "__init__.py").rename(package.parent / "flood.py")
+    tables = package.rename(package.parent / "tables")
+    unused = shutil.copytree(tables, package.parent / "archive")
+    cluster.run()
+    (unused / "manning.dat").write_text("22")
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+    (tables / "manning.dat").write_text("22")
+    assert "manning.dat was changed" in extend(cluster, 3).stderr
+
+
+@pytest.mark.parametrize("name", ["weir.csv", "weir2.csv", "plot.png"])
+def test_a_run_does_not_count_with_a_new_kind_of_file_in_a_folder_of_data(
+    make_cluster: MakeCluster, name: str
+) -> None:
+    code = "K = max(float(one.read_text()) for one in HERE.glob('tables/*.[cd]*'))"
+    cluster, package = study_with_package(
+        make_cluster, "launcher", code, IMPORTS_LATE, concurrency=1, overlap=False
+    )
+    (package / "tables").mkdir()
+    (package / "manning.dat").rename(package / "tables/manning.dat")
+    running = cluster.up().start_run()
+    wait_until((cluster.home / "began-1").exists, "the second run")
+    (package / "tables" / name).write_text("22")
+    (cluster.home / "go").touch()
+    is_data = name != "plot.png"
+    assert (running.wait(TIMEOUT_S) != 0) == is_data
+    assert list(counted_runs(cluster.up())) == ([0] if is_data else [0, 1])

@@ -43,6 +43,13 @@ std::optional<int64_t> time_of(const fs::path& path, unsigned which, int flags =
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
+// When the launcher began to prepare that attempt.
+std::optional<int64_t> beginning_of(const fs::path& work_dir) {
+  const auto linked_ns = time_of(work_dir, STATX_CTIME, AT_SYMLINK_NOFOLLOW);
+  if (!linked_ns) return std::nullopt;
+  return std::min(*linked_ns, time_of(work_dir, STATX_BTIME).value_or(INT64_MAX));
+}
+
 // The user's file that a module came from, which may be a zip archive. Nothing if it is the
 // attempt's own copy, or was generated in a cache or in a folder that is no older than the attempt.
 std::optional<fs::path> source_of(fs::path module, const std::array<fs::path, 2>& workspaces,
@@ -83,10 +90,9 @@ bool report(const fs::path& study_dir, const ImportReport& news, int64_t began_n
 std::optional<fs::path> changed_module(const CodeRecord& record, const fs::path& study_dir,
                                        const fs::path& work_dir, uint32_t claim,
                                        const std::vector<std::string>& modules) {
-  const auto linked_ns =
-      modules.empty() ? std::nullopt : time_of(work_dir, STATX_CTIME, AT_SYMLINK_NOFOLLOW);
-  if (!linked_ns) return std::nullopt;
-  const int64_t began_ns = std::min(*linked_ns, time_of(work_dir, STATX_BTIME).value_or(INT64_MAX));
+  const auto began = modules.empty() ? std::nullopt : beginning_of(work_dir);
+  if (!began) return std::nullopt;
+  const int64_t began_ns = *began;
   std::set<fs::path> watched;  // whose sizes and times check_inputs_were_own() compares
   for (const SharedInput& input : uncopied_inputs_of(work_dir, claim).shared)
     watched.insert(input.original);
@@ -106,7 +112,13 @@ std::optional<fs::path> changed_module(const CodeRecord& record, const fs::path&
 }
 
 // A file that has appeared beside a package's data, where a wildcard may have taken it.
-std::optional<fs::path> added_data(const CodeRecord& record) {
+// The launcher has judged any of another suffix that is older than the attempt.
+std::optional<fs::path> added_data(const CodeRecord& record, const fs::path& work_dir) {
+  const auto is_amid_data = [&](const fs::path& path) {
+    return !record.is_learning &&
+           time_of_change(path) >= beginning_of(work_dir).value_or(INT64_MAX) &&
+           record.holds_only_data(path.parent_path());
+  };
   std::set<fs::path> folders;
   for (const CodeRecord::File& file : record.files) {
     if (!file.package.empty()) folders.insert(fs::path(file.path).parent_path());
@@ -117,7 +129,7 @@ std::optional<fs::path> added_data(const CodeRecord& record) {
       const fs::path& path = entry.path();
       if (!record.find(path) && !is_never_data(path) && !record.is_output(path) &&
           !(record.is_learning && is_numbered(path)) && entry.is_regular_file(error) &&
-          record.has_data_like(path))
+          (record.has_data_like(path) || is_amid_data(path)))
         return path;
     }
   }
@@ -165,6 +177,15 @@ bool CodeRecord::has_data_like(const fs::path& file) const {
     if (!next->package.empty() && wildcard_for(next->path) == wildcard) return true;
   }
   return false;
+}
+
+bool CodeRecord::holds_only_data(const fs::path& folder) const {
+  const auto is_here = [&](const fs::path& path) { return path.parent_path() == folder; };
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    if (entry.path().extension() == ".py") return false;
+  }
+  return std::ranges::none_of(outputs, is_here) && std::ranges::any_of(files, is_here, &File::path);
 }
 
 bool CodeRecord::is_output(const fs::path& file) const {
@@ -220,7 +241,7 @@ void check_code_was_recorded(const fs::path& study_dir, const fs::path& work_dir
   const std::optional<CodeRecord> record = CodeRecord::read(study_dir);
   if (!record) return;
   std::optional<fs::path> changed = changed_module(*record, study_dir, work_dir, claim, modules);
-  if (!changed && is_first_rank) changed = added_data(*record);
+  if (!changed && is_first_rank) changed = added_data(*record, work_dir);
   if (changed) throw UserError(note_changed_code(work_dir, *changed));
 }
 

@@ -40,6 +40,8 @@ struct CodeRecord {
   void add(File file);
   // Whether recorded data in the same folder has the same suffix, so a wildcard would take both.
   bool has_data_like(const std::filesystem::path& file) const;
+  // Whether it has recorded data, no module and no kind of output. Then any new file may be read.
+  bool holds_only_data(const std::filesystem::path& folder) const;
   bool is_output(const std::filesystem::path& file) const;
   // From now on files like it are outputs: those in the first folder on its way that has no
   // recorded file; or else those with its suffix, if no data has that; or else its series.
