@@ -25,6 +25,7 @@ using study::note_of_job;
 
 constexpr char kStartNote[] = "start";
 constexpr char kEndNote[] = "end";
+constexpr size_t kLongestDeck = 16 << 20;
 
 struct JobStart {
   std::vector<Placed> copies;  // whose state shows a change, so that they need not be read
@@ -90,6 +91,7 @@ class Carrier {
       fs::remove_all(reach(work_dir_ / path));
       if (digest == LeftInputs::kAbsent || type_of(last_.work_dir / path) != fs::file_type::regular)
         continue;
+      if (give_with_own_tree(path)) continue;
       copy_input(last_.work_dir / path, work_dir_ / path);  // gzip would pass over a link
       const Descriptor copy(open_file((work_dir_ / path).c_str(), O_RDONLY));
       if (::fsync(copy.get()) != 0) throw FileError("write", work_dir_ / path, errno);
@@ -162,10 +164,37 @@ class Carrier {
       if (is_prepared(from) && !may_be_a_log(path, true))
         start_.earlier.add(path, LeftInputs::kAnything);
     } else if (place == Place::kAltered && is_prepared(from)) {
-      start_.earlier.add(path, last_.end.altered.digest_of(from));
-    } else {
+      if (!may_be_a_log(path, false)) start_.earlier.add(path, last_.end.altered.digest_of(from));
+    } else if (place != Place::kKept || !give_with_own_tree(path)) {
       give(path, type);
     }
+  }
+
+  // A link or a text that spells the last job's tree would lead this job to a tree without inputs.
+  // Returns false, and gives nothing, if the file is no such thing.
+  bool give_with_own_tree(const fs::path& path) const {
+    const fs::path from = last_.work_dir / path, to = work_dir_ / path;
+    const bool is_a_link = type_of(from) == fs::file_type::symlink;
+    const auto is_text = [](const std::string& bytes) { return bytes.find('\0') == bytes.npos; };
+    if (!is_a_link && (type_of(from) != fs::file_type::regular || may_be_a_log(path, false) ||
+                       fs::file_size(reach(from)) > kLongestDeck || !is_text(start_of(from, 4096))))
+      return false;
+    std::string text = is_a_link ? fs::read_symlink(reach_name(from)).native()
+                                 : start_of(from, fs::file_size(reach(from)));
+    const std::string old = last_.end.altered.tree + '/', own = start_.earlier.tree + '/';
+    if (text.find(old) == text.npos || !is_text(text)) return false;
+    for (size_t at = 0; (at = text.find(old, at)) != text.npos; at += own.size())
+      text.replace(at, old.size(), own);
+    if (type_of(to.parent_path()) == fs::file_type::not_found)
+      give(path.parent_path(), fs::file_type::directory);
+    if (is_a_link) {
+      fs::create_symlink(text, reach_name(to));
+    } else {
+      replace_file(to, text);
+      fs::permissions(reach(to), fs::status(reach(from)).permissions());
+      fs::last_write_time(reach(to), fs::last_write_time(reach(from)));
+    }
+    return true;
   }
 
   bool is_prepared(const fs::path& path) const {

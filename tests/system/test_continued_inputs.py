@@ -136,3 +136,26 @@ def test_a_job_that_is_killed_before_it_has_prepared_costs_only_itself(
     cluster = study_of(make_cluster, prepare, "first_in('case/deck')", max_attempts=2, **keys)
     assert_whole(cluster)
     assert sorted(one.name for one in cluster.dir.glob("runs/0/[0-9]")) == list("1234")
+
+
+def test_a_log_of_the_preparation_may_differ_from_job_to_job(make_cluster: MakeCluster) -> None:
+    prepare = "edit('case/deck', '12'); edit('case/log.blockMesh', f'PID {os.getpid()} {step}')"
+    assert_whole(study_of(make_cluster, prepare, "first_in('case/deck')"))
+
+
+LISTED = "first_in(Path('{}').read_text(), 'beside')"
+
+
+@pytest.mark.parametrize(
+    "prepare, read",
+    [
+        ("edit('case/deck', os.path.abspath('case/wet'))", LISTED.format("case/deck")),
+        ("edit('made', os.path.abspath('case/wet'))", LISTED.format("made")),
+        ("os.symlink(os.path.abspath('case/wet'), 'made')", "first_in('made', 'beside')"),
+    ],
+    ids=["edited", "new", "link"],
+)
+def test_a_kept_file_that_spells_the_work_directory_leads_to_each_jobs_own(
+    make_cluster: MakeCluster, prepare: str, read: str
+) -> None:
+    assert_whole(study_of(make_cluster, f"if step == 0: {prepare}", read, continued_inputs="kept"))
