@@ -248,6 +248,7 @@ def test_the_library_refuses_a_shared_write_that_no_launcher_sees(
     os.kill(launcher, signal.SIGCONT)
     assert counted == []
     assert running.wait(120) != 0
+    assert f"{terrain} " in (cluster.home / "run.log").read_text().partition("error:")[2]
     assert not counted_runs(cluster.up())
 
 
