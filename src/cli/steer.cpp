@@ -75,7 +75,7 @@ bool has_edited_table(const study::Study& study) {
   const study::Design& design = study.design;
   if (design.file.empty()) return false;
   const std::optional<std::string> saved = try_read_file(design.file);
-  const std::string recorded = study::design_table_in(study.table_text);
+  const std::string_view recorded = study.table_text.of_design();
   return saved && saved != recorded &&
          study::plain_csv(*saved, design.file.string(), design.text_columns) != recorded;
 }
@@ -90,10 +90,12 @@ void take_spare_rows(api::ApiClient& api, cluster::Roster& roster, uint32_t coun
   study::Study now =
       study::parse_study(before.text, directory.study_file(), before.home, std::nullopt,
                          study::locate_as_recorded(directory.layout()));
-  const auto added = [&](const study::Study& study) {
-    return study.design.given.rows | std::views::take(count) | std::views::drop(present->mark.runs);
+  const study::TableRows was = before.design.given.rows.first(count),
+                         is = now.design.given.rows.first(count);
+  const auto added = [&](const study::TableRows& rows) {
+    return std::ranges::next(rows.begin(), present->mark.runs, rows.end());
   };
-  if (std::ranges::equal(added(before), added(now))) return;
+  if (std::equal(added(was), was.end(), added(is), is.end())) return;
   if (const auto given = apply_edit_of_tables(roster, *present, now, count))
     replace_texts(api, roster, *present, now, *given);
 }

@@ -40,7 +40,7 @@ std::set<std::string> FirstVersions::changed_among(const std::map<std::string, u
 }
 
 std::set<std::string> FirstVersions::names() {
-  changed_among({});
+  if (!logs_) changed_among({});
   std::set<std::string> names;
   for (const auto& [name, digests] : digests_) names.insert(name);
   return names;

@@ -15,7 +15,7 @@ class FirstVersions {
 
   // Records the digests of new names. Returns the names that have had another.
   std::set<std::string> changed_among(const std::map<std::string, uint64_t>& digests);
-  // All that have been recorded.
+  // All that had been recorded at the last comparison.
   std::set<std::string> names();
   // No run has counted, or the user has said that no change so far can alter a result.
   void forget() const;

@@ -9,11 +9,24 @@
 namespace quorra::launcher {
 
 void GivenTable::read() {
-  const std::string file = study_.design.file, bytes = read_file(file).value_or("");
-  if (std::exchange(bytes_, bytes) == bytes) return;
+  const std::string file = study_.design.file;
+  // A small one is read each time, since two saves may have the same size and time.
+  constexpr uint64_t kSmallestTrusted = 1 << 20;
+  const auto state = study::FileState::of(file);
+  if (state && state == state_ && state->size >= kSmallestTrusted) return;
+  std::string now = read_file(file).value_or("");
+  state_ = state;
+  if (now == bytes_.view()) return;
+  if (now == study_.table_text.view()) {
+    bytes_ = study_.table_text;
+    is_plain_ = true;
+    table_ = study::parse_csv(bytes_.view(), file);
+    return;
+  }
+  bytes_ = SharedText(std::move(now));
   try {
-    const std::string plain = study::plain_csv(bytes, file, study_.design.text_columns);
-    is_plain_ = plain == bytes;
+    const std::string plain = study::plain_csv(bytes_.view(), file, study_.design.text_columns);
+    is_plain_ = plain == bytes_.view();
     table_ = study::parse_csv(plain, file);
   } catch (const UserError&) {  // so it has no run's row
     table_ = {};
@@ -34,10 +47,14 @@ bool GivenTable::has_row(RunId run) const {
   return true;
 }
 
-std::string GivenTable::bytes_for(RunId run, bool original) {
+SharedText GivenTable::bytes_for(RunId run, bool original) {
   if (original || !has_row(run)) read();
   if (has_row(run)) return bytes_;
-  if (!original && is_plain_) return study::design_table_in(study_.table_text);
+  if (!original && is_plain_) {
+    if (recorded_.view().empty())
+      recorded_ = SharedText(std::string(study_.table_text.of_design()));
+    return recorded_;
+  }
   throw UserError(fmt::format(
       "{} no longer has the row that the study recorded for this run, and its solver may look "
       "there.\n  Undo the change, and give the same command again",

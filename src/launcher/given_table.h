@@ -2,6 +2,7 @@
 // whatever the user saves meanwhile.
 #pragma once
 
+#include "study/directory/shared_inputs.h"
 #include "study/study.h"
 
 namespace quorra::launcher {
@@ -13,14 +14,15 @@ class GivenTable {
 
   // The user's own bytes, or the recorded text if they have lost the run's row. Throws UserError if
   // that text is no substitute: the run is given the `original`, or reads another dialect.
-  std::string bytes_for(RunId run, bool original);
+  SharedText bytes_for(RunId run, bool original);
 
  private:
   void read();
   bool has_row(RunId run) const;
 
   const study::Study& study_;
-  std::string bytes_;
+  SharedText bytes_, recorded_;
+  std::optional<study::FileState> state_;  // of the file, before those bytes were read
   bool is_plain_ = true;
   study::ParameterTable table_;
 };

@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 using Parts = std::map<std::string, uint64_t>;
 
 constexpr uint64_t kLongestText = 4 << 20;
+// For what the evidence of a look cannot show, such as a new program earlier on the PATH.
+constexpr auto kLookAgainAfter = std::chrono::seconds(1);
 
 // Templates and inputs each have half of the parts. Whatever has no room is added to the `rest`.
 void add_part(Parts& parts, std::string name, uint64_t digest, const std::string& rest) {
@@ -89,13 +91,14 @@ ModelFiles::Inputs ModelFiles::look() {
   const fs::path home = fs::canonical(reach(study_.home));
   const study::ParameterTable& settings = study_.design.settings;
   Inputs found;
+  Evidence evidence;
   CodeInPlace::Files packages;
   std::set<fs::path> copied;
   bool is_fed = false;
   for (size_t row = 0; row < std::max<size_t>(1, settings.rows.size()); ++row) {
     study::Placeholders values = {{"home", study_.home}};
     for (size_t column = 0; column < settings.names.size(); ++column)
-      values[settings.names[column]] = settings.rows.at(row).at(column);
+      values[settings.names[column]] = settings.rows.at(row)[column];
     TreePlan plan(home, study_dir_, templates_.results(), memory_);
     plan_inputs(study_, templates_, values, ".", pasted_, plan);
     packages.merge(in_place_->packages(plan));
@@ -111,19 +114,29 @@ ModelFiles::Inputs ModelFiles::look() {
           might_go && !node.is_listed && !is_named(path, plan) && is_within(path, home);
       if (is_listed || plan.hints().mention(path)) copied.insert(path);
     }
+    for (const auto& [path, node] : plan.nodes()) {
+      if (node.fate == TreePlan::Fate::kFile && node.is_used) evidence.files[path] = node.state;
+      if (node.fate == TreePlan::Fate::kLink && !plan.moved().contains(node.text))
+        evidence.links[path] = node.text;
+    }
     is_fed |= plan.hints().words.contains("feed");
   }
   uncopied_ = {.hides_modules = is_fed && in_place_->computes_names(packages)};
   guard_.read_record();
   not_data_ = tables_of(study_);
   not_data_.merge(meant_to_be_shared(study_));
+  const auto state_in_place = [&](const fs::path& file) {
+    if (const fs::path folder = file.parent_path(); !evidence.folders.contains(folder))
+      evidence.folders[folder] = study::time_of_change(folder);
+    return evidence.files[file] = study::FileState::of(file);
+  };
   for (const auto& [name, path] : in_place_->programs()) {
     uncopied_.programs.insert(path);
-    if (const auto state = study::FileState::of(path)) found.emplace(name, read(path, *state));
+    if (const auto state = state_in_place(path)) found.emplace(name, read(path, *state));
   }
   packages_.clear();
   for (const auto& [name, path] : packages) {
-    const auto state = study::FileState::of(path);
+    const auto state = state_in_place(path);
     if (!state) continue;
     const bool is_cached =
         std::ranges::any_of(fs::path(name).parent_path(), study::is_never_data) &&
@@ -134,7 +147,25 @@ ModelFiles::Inputs ModelFiles::look() {
     found.emplace(name, guard_.is_output(path) && !is_code(path, 0) ? Input() : read(path, *state));
   }
   in_packages_ = std::move(packages);
+  evidence.taken = std::chrono::steady_clock::now();
+  evidence_ = std::move(evidence);
   return found;
+}
+
+bool ModelFiles::Evidence::still_holds() const {
+  std::error_code ignored;
+  return std::chrono::steady_clock::now() - taken < kLookAgainAfter &&
+         std::ranges::all_of(
+             files,
+             [](const auto& one) { return study::FileState::of(one.first) == one.second; }) &&
+         std::ranges::all_of(links,
+                             [&](const auto& one) {
+                               return fs::read_symlink(reach_name(one.first), ignored) ==
+                                      one.second;
+                             }) &&
+         std::ranges::all_of(folders, [](const auto& one) {
+           return study::time_of_change(one.first) == one.second;
+         });
 }
 
 std::vector<study::SharedInput> ModelFiles::packages() {
@@ -187,9 +218,14 @@ void ModelFiles::mark_removed(TreePlan& plan) {
 }
 
 void ModelFiles::confirm() {
-  if (!check_) return;
+  if (check_ && !(inputs_ && evidence_.still_holds())) look_again();
+}
+
+void ModelFiles::look_again() {
   const Inputs found = look();
-  if (std::exchange(inputs_, found) != found) check_(true);
+  if (std::exchange(inputs_, found) == found) return;
+  model_.reset();
+  check_(true);
 }
 
 Changes ModelFiles::changes_in(const TreePlan& plan) {
@@ -199,15 +235,17 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
     return plan.nodes().at(one.first).need != TreePlan::Need::kForThisRun &&
            given_.insert(one.first).second;
   };
-  if (std::ranges::count_if(names, is_new) > 0) confirm();
+  if (std::ranges::count_if(names, is_new) > 0) look_again();
   const protocol::Model now = model();
   Changes changes;
   std::map<std::string, uint64_t> digests;
   for (const auto& [path, name] : names) {
     const TreePlan::Node& node = plan.nodes().at(path);
     if (inputs_->contains(name)) {
-      const auto part = std::ranges::find(now, part_for(name), &protocol::ModelPart::name);
-      if (part != now.end() && !std::ranges::binary_search(recorded_, *part))
+      const auto part =
+          std::ranges::lower_bound(now, part_for(name), {}, &protocol::ModelPart::name);
+      if (part != now.end() && part->name == part_for(name) &&
+          !std::ranges::binary_search(recorded_, *part))
         changes[path] = api::has_part(recorded_, part->name) ? Change::kEdited : Change::kAdded;
       if (inputs_->at(name).may_go && !changes.contains(path))
         digests[name] = inputs_->at(name).digest;
@@ -233,6 +271,7 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
 void ModelFiles::forget() {
   templates_.forget();
   inputs_.reset();
+  model_.reset();
   read_.clear();
   in_place_.emplace(study_, study_dir_);
 }
@@ -273,6 +312,7 @@ std::set<std::string> ModelFiles::unsure_parts() {
 }
 
 protocol::Model ModelFiles::model() {
+  if (model_) return *model_;
   if (!inputs_) inputs_ = look();
   Parts parts = {{protocol::kOtherInputs, 0}};
   for (const auto& [name, input] : *inputs_) {
@@ -281,7 +321,7 @@ protocol::Model ModelFiles::model() {
   protocol::Model model = without_inputs();
   for (const auto& [name, digest] : parts) model.push_back({name, digest});
   std::ranges::sort(model);
-  return model;
+  return model_.emplace(std::move(model));
 }
 
 }  // namespace quorra::launcher

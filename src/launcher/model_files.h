@@ -1,6 +1,7 @@
 // The model: all that every attempt is given, and may use. See journal/one-model.md.
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 #include "launcher/code_in_place.h"
@@ -66,6 +67,15 @@ class ModelFiles {
   };
   using Inputs = std::map<std::string, Input>;
   Inputs look();
+  void look_again();
+  // What the last look went by. While none of it has changed, another would find the same.
+  struct Evidence {
+    std::map<std::filesystem::path, std::optional<study::FileState>> files;
+    std::map<std::filesystem::path, std::string> links;
+    std::map<std::filesystem::path, std::optional<int64_t>> folders;  // of the code in place
+    std::chrono::steady_clock::time_point taken;
+    bool still_holds() const;
+  };
   std::set<std::string> removed_inputs();
   // Its name in the model, for each of the plan's files that is neither a table nor a result.
   std::map<std::string, std::string> names_in(const TreePlan& plan) const;
@@ -87,6 +97,8 @@ class ModelFiles {
   std::set<std::filesystem::path> not_data_;  // the study's tables, and what the runs are to share
   bool has_counted_runs_ = false;
   std::optional<Inputs> inputs_;
+  std::optional<protocol::Model> model_;  // of those
+  Evidence evidence_;
   Inputs read_;  // by their paths
   std::set<std::string> given_;
   FirstVersions first_versions_{study_dir_};

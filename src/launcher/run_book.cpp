@@ -141,7 +141,7 @@ RunBook::Turn RunBook::turn_of(RunId run) const {
 
 void RunBook::enqueue_if_waiting(RunId run) {
   if (runs_[run].committed || open_.contains(run) || failed(run)) return;
-  waiting_.insert(turn_of(run));
+  waiting_.insert(waiting_.end(), turn_of(run));  // where most go when the queue is made
 }
 
 }  // namespace quorra::launcher

@@ -37,11 +37,4 @@ constexpr char kConfidenceWarning[] =
 // Which fields' maps are weighted, and which lack the withdrawn runs. Empty if the weights are.
 std::string weights_statement(const Weights& weights, std::span<const Field> fields);
 
-// The text of a study's tables is design.table's, and then, after this, that of weights.table if
-// there is one. No table can hold it. So whatever stores or compares the one has the other too.
-constexpr char kBetweenTables = '\0';
-inline std::string design_table_in(const std::string& tables) {
-  return tables.substr(0, tables.find(kBetweenTables));
-}
-
 }  // namespace quorra::study

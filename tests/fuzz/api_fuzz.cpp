@@ -1,7 +1,7 @@
 // Requests about runs and settings, one on each line, are answered or refused, and never get a 5xx.
 #include <spdlog/spdlog.h>
 
-#include <boost/algorithm/hex.hpp>
+#include <algorithm>
 
 #include "api/service/model_routes.h"
 #include "api/service/routes.h"
@@ -50,10 +50,14 @@ class EagerCoordinator final : public coordinator::Coordinator {
   protocol::Ledger ledger_;
 };
 
+constexpr char kForNewline = '\xFE';
+
 void ask(api::RouteContext& context, std::string_view line) try {
   if (line.empty() || !kRoutes.contains(line[0])) return;
   const auto [target, body] = http::cut(line.substr(1), ' ');
   http::Request request{.body = std::string(body)};
+  if (line[0] == 'x')
+    std::ranges::replace(request.body, kForNewline, '\n');  // a piece is raw bytes
   http::parse_target(target, request);
   const auto check = [answered = false](const http::Response& response) mutable {
     QUORRA_CHECK(std::exchange(answered, true) || response.status < 500);
@@ -77,15 +81,17 @@ void fuzz(ByteView input) {
 
 std::vector<Bytes> fuzz_seeds() {
   const std::string definition = study::bytes_for_ledger({small_study().study.text});
+  std::string piece = definition;
+  std::ranges::replace(piece, '\n', kForNewline);
   const std::string edit =
-      fmt::format("x/ {}\ny/ {}\nz/", api::Json{{"hex", boost::algorithm::hex(definition)}}.dump(),
+      fmt::format("x/ {}\ny/ {}\nz/", piece,
                   api::Json{{"pieces", {checksum(bytes_of(definition))}}, {"first", true}}.dump());
   return {joined({bytes_of(edit)}), joined({bytes_of(R"(c/ {"count":2,"owner":"me"}
 c/ {"claims":[{"run":5,"attempt":1,"owner":"me"}]}
 f/ {"fences":[{"run":5,"attempt":1,"reason":"why","counts":false}]}
 p/ {"runs":[5]}
 t/ {"run_count":9,"concurrency":4,"max_attempts":1,"paused":true}
-x/ {"hex":"0000"}
+x/ 00
 y/ {"pieces":[1],"edits":["0"],"revision":1,"concurrency":2}
 y/ {"pieces":[],"first":true}
 z/?unless=0

@@ -51,7 +51,7 @@ def test_only_tables_that_are_new_to_a_study_must_fit(make_cluster: MakeCluster)
     cluster = make_cluster({"design": {"table": "events.csv"}, "runs": {"count": 4}})
     names, row = ",".join(f"c{column}" for column in range(50)), ",".join("1" * 50)
     table = cluster.home / "events.csv"
-    table.write_text(f"{names}\n" + f"{row}\n" * 20_000)
+    table.write_text(f"{names}\n" + f"{row}\n" * 125_000)
 
     def is_refused() -> bool:
         return was_refused(start_within(cluster, "up", cluster.study_file, memory=400e6))
@@ -66,5 +66,5 @@ def test_only_tables_that_are_new_to_a_study_must_fit(make_cluster: MakeCluster)
     cluster.quorra("export")
     cluster.down()
 
-    table.write_text(f"{names}\n" + f"{row}\n" * 40_000)
+    table.write_text(f"{names}\n" + f"{row}\n" * 250_000)
     assert is_refused()

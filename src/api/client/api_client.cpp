@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "api/client/decoding.h"
+#include "platform/base/bytes.h"
 #include "platform/base/errors.h"
 #include "platform/http/message.h"
 #include "platform/http/text.h"
@@ -119,10 +120,13 @@ std::string ApiClient::ask(curl::Transfer& transfer, const std::string& url,
                                        fmt::format("{}: {}", http::kUrlHeader, url)},
                            .connect_limit = kGreetingTimeout};
   if (body) {
-    request.body = http::json_text(*body);
+    const bool is_raw = body->is_binary();
+    request.body = is_raw ? std::string(text_of(std::as_bytes(std::span(body->get_binary()))))
+                          : http::json_text(*body);
     // A standby would wait for a frozen leader for longer than it takes us to find the next.
-    request.headers.insert(request.headers.end(),
-                           {"Content-Type: application/json", "Max-Forwards: 0"});
+    request.headers.insert(request.headers.end(), {is_raw ? "Content-Type: application/octet-stream"
+                                                          : "Content-Type: application/json",
+                                                   "Max-Forwards: 0"});
   }
   curl::Response response = transfer.perform(std::move(request), [&](Clock::duration silence) {
     return out_of_time() || give_up(silence);

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <boost/algorithm/hex.hpp>
+#include <set>
 
 #include "protocol/ledger/revision.h"
 #include "study/config/revision.h"
@@ -15,18 +15,29 @@ using nlohmann::json;
 // A new leader has none of the pieces that the last was sent.
 constexpr int kMostRounds = 10;
 
+// Those that cut_into_pieces() would make of the definition's bytes, without a copy of its table.
+void for_each_piece(const study::Definition& definition, auto take) {
+  const std::string_view table = definition.table.view();
+  const size_t whole = table.size() / protocol::kPieceBytes * protocol::kPieceBytes;
+  const std::string rest = std::string(table.substr(whole)) + study::bytes_after_table(definition);
+  for (const std::string_view part : {table.substr(0, whole), std::string_view(rest)}) {
+    for (size_t at = 0; at < part.size(); at += protocol::kPieceBytes)
+      take(part.substr(at, protocol::kPieceBytes));
+  }
+}
+
 void send(ApiClient& api, const study::Definition& definition, json request) {
-  const auto pieces = protocol::cut_into_pieces(study::bytes_for_ledger(definition));
-  for (const protocol::Piece& piece : pieces)
-    request["pieces"].push_back(checksum(bytes_of(piece.view())));
+  for_each_piece(definition, [&](std::string_view piece) {
+    request["pieces"].push_back(checksum(bytes_of(piece)));
+  });
   for (int round = 0; round < kMostRounds; ++round) {
     const json missing = api.post("/v1/proposals", request).at("missing");
     if (missing.empty()) return;
-    for (const size_t index : missing) {
-      if (index >= pieces.size())
-        throw ApiError::bad_answer("/v1/proposals", "of a piece too many");
-      api.post("/v1/pieces", {{"hex", boost::algorithm::hex(std::string(pieces[index].view()))}});
-    }
+    std::set<size_t> wanted = missing;
+    for_each_piece(definition, [&, index = size_t{0}](std::string_view piece) mutable {
+      if (wanted.erase(index++)) api.post("/v1/pieces", json::binary({piece.begin(), piece.end()}));
+    });
+    if (!wanted.empty()) throw ApiError::bad_answer("/v1/proposals", "of a piece too many");
   }
   throw ApiError(503, "no leader has lasted until it had the study's file and table. Try again.");
 }
@@ -37,8 +48,10 @@ std::optional<study::Cache> fetch_definition(ApiClient& api,
                                              const std::optional<study::Cache>& known) try {
   std::string target = "/v1/definition";
   if (known) {
-    const auto pieces = protocol::cut_into_pieces(study::bytes_for_ledger(known->definition));
-    target += fmt::format("?unless={}", protocol::digest_of(pieces));
+    uint64_t digest = 0;  // as protocol::digest_of() gives it
+    for_each_piece(known->definition,
+                   [&](std::string_view piece) { digest = checksum(bytes_of(piece), digest); });
+    target += fmt::format("?unless={}", digest);
   }
   const std::string body = api.get_bytes(target);
   Decoder decoder(bytes_of(body));

@@ -1,8 +1,6 @@
 // The routes by which Quorra's own programs read and edit the ledger's definition of the study.
 #include <fmt/core.h>
 
-#include <boost/algorithm/hex.hpp>
-
 #include "api/client/definition.h"
 #include "api/service/routes.h"
 #include "api/service/verdict.h"
@@ -147,14 +145,12 @@ void get_definition(RouteContext& context, const CallPtr& call) {
   });
 }
 
-void post_pieces(RouteContext& context, const CallPtr& call) try {
-  Piece piece(boost::algorithm::unhex(call->body({"hex"}).at("hex").get<std::string>()));
+void post_pieces(RouteContext& context, const CallPtr& call) {
+  const Piece piece(call->request.body);
   if (piece.view().size() > protocol::kPieceBytes) throw http::Error(400, "the piece is too long.");
   if (context.pieces.size() >= kMostPieces) context.pieces.clear();  // of refused proposals
   context.pieces.emplace(checksum(bytes_of(piece.view())), piece);
   call->reply(Json::object());
-} catch (const boost::algorithm::hex_decode_error&) {
-  throw http::Error(400, "'hex' must be pairs of hexadecimal digits.");
 }
 
 void post_proposals(RouteContext& context, const CallPtr& call) {

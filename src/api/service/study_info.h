@@ -108,7 +108,7 @@ class StudyInfo {
 inline Json value_json(double value) { return value == INFINITY ? Json("never") : Json(value); }
 
 // A number, but only if that reads back as the solver's text.
-Json parameter_json(const std::string& text, study::ColumnType type);
+Json parameter_json(std::string_view text, study::ColumnType type);
 // One run's row of those, as an object.
 Json parameters_json(const study::ParameterTable& table, RunId run);
 

@@ -15,8 +15,14 @@ protocol::Rows rows_of(const study::ParameterTable& table, uint32_t count) {
   protocol::Rows rows{static_cast<uint32_t>(std::min<size_t>(count, table.rows.size()))};
   if (table.names.empty() || rows.count == 0) return {};
   rows.digest = checksum(encode(table.names));
-  for (uint32_t run = 0; run < rows.count; ++run)
-    rows.digest = checksum(encode(table.rows[run]), rows.digest);
+  std::vector<std::string> values(table.names.size());
+  Bytes encoded;
+  for (const study::TableRow row : table.rows.first(rows.count)) {
+    std::ranges::copy(row, values.begin());
+    encoded.clear();
+    Encoder(encoded).put(values);
+    rows.digest = checksum(encoded, rows.digest);
+  }
   return rows;
 }
 

@@ -295,7 +295,7 @@ void check_room(const study::StudyDirectory& directory, const cluster::Roster& r
   const auto stored = more == 0 ? cluster::cached_definition(roster) : std::nullopt;
   study::MemoryPlan(study, directory.layout(), study.runs.count)
       .check(study::this_machine(directory.path()), {here, all},
-             stored ? stored->definition.table.size() : 0);
+             stored ? stored->definition.table.view().size() : 0);
   study::check_room_for_kept_values(study, directory.layout(), 0,
                                     machine_of_ranks(directory, host_config), {more, all});
   study::check_descriptor_limit(descriptor_limit());

@@ -49,6 +49,9 @@ bool read_once(const fs::path& path, std::string& contents) {
   char block[16384];
   ssize_t size;
   while ((size = TEMP_FAILURE_RETRY(::read(descriptor, block, sizeof block))) > 0) {
+    if (struct stat status{}; contents.size() == sizeof block && ::fstat(descriptor, &status) == 0)
+      contents.reserve(
+          status.st_size);  // or a large file is copied each time that its room doubles
     contents.append(block, size);
   }
   const int error = errno;

@@ -70,21 +70,26 @@ bool contains(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-void read_table(TomlTable& design, const std::optional<std::string>& table_text, Study& study) {
+void read_table(TomlTable& design, const std::optional<TableText>& table_text, Study& study) {
   std::string name;
   design.get("table", name);
   const std::filesystem::path file = study.design.file = study.home / name;
-  const std::optional<std::string> text = table_text ? table_text : try_read_file(file);
-  if (!text) {
+  const std::optional<std::string> text = table_text ? std::nullopt : try_read_file(file);
+  if (!table_text && !text) {
     design.refuse("table", fmt::format("names {}, which cannot be read: {}.", file.string(),
                                        std::strerror(errno)));
   }
   // Lifts a refusal, and has no gain to measure. Off because a solver could misread a gap or
   // `1,200` among numbers. List a column that is meant as text. See journal/placeholders.md.
   design.get("text", study.design.text_columns);
-  study.table_text = table_text ? design_table_in(*text)
-                                : plain_csv(*text, file.string(), study.design.text_columns);
-  const ParameterTable& table = study.design.given = parse_csv(study.table_text, file.string());
+  if (!table_text) {
+    study.table_text = plain_csv(*text, file.string(), study.design.text_columns);
+  } else {
+    const std::string_view own = table_text->of_design();
+    study.table_text = own.size() == table_text->view().size() ? *table_text : std::string(own);
+  }
+  const ParameterTable& table = study.design.given =
+      parse_csv(study.table_text.view(), file.string());
   for (const std::string& column : table.names) {
     if (!contains(kBuiltInPlaceholders, column)) continue;
     design.refuse("table", fmt::format("has a column called {0}, but {{{0}}} is Quorra's own "
@@ -95,8 +100,8 @@ void read_table(TomlTable& design, const std::optional<std::string>& table_text,
 
 }  // namespace
 
-void read_design(TomlTable design, TomlTable parameters,
-                 const std::optional<std::string>& table_text, Study& study) {
+void read_design(TomlTable design, TomlTable parameters, const std::optional<TableText>& table_text,
+                 Study& study) {
   study.design.seed = study.estimator.seed;
   design.get_choice("sampling", study.design.sampling, {"monte-carlo", "latin-hypercube", "sobol"});
   if (design.has("table")) read_table(design, table_text, study);
@@ -117,7 +122,7 @@ void read_design(TomlTable design, TomlTable parameters,
 }
 
 void check_placeholders(const TomlTable& runs, const Study& study) {
-  std::vector<std::string> known = draw_parameters(study.design, 0, 0).names;
+  std::vector<std::string> known = parameter_names(study.design);
   known.insert(known.end(), study.design.built_ins.begin(), study.design.built_ins.end());
   const auto check = [&](const std::string& key, const std::string& text) {
     if (text.find_first_of(" \n") != text.npos) return;  // a script, with braces of its own
@@ -141,7 +146,8 @@ void check_parameters_unchanged(const Study& before, const Study& after, uint32_
   const auto [old_design, new_design] = designs_without_weights(before, after);
   const ParameterTable old_table = draw_parameters(old_design, planned_runs, runs);
   const ParameterTable new_table = draw_parameters(new_design, planned_runs, runs);
-  for (uint32_t run = 0; run < runs; ++run) {
+  const bool are_same = old_table.names == new_table.names && old_table.rows == new_table.rows;
+  for (uint32_t run = 0; run < runs && !are_same; ++run) {
     if (old_table.describe(run) == new_table.describe(run)) continue;
     throw UserError(fmt::format(
         "the study file changes the parameters of run {}.\n  They were: {}\n  They would be: {}\n"

@@ -8,8 +8,8 @@ namespace quorra::study {
 
 // Reads [design] and [parameters] into a study that has its `home`, seed and [runs]. The table is
 // `table_text`, if that is given, and not the file that the study names.
-void read_design(TomlTable design, TomlTable parameters,
-                 const std::optional<std::string>& table_text, Study& study);
+void read_design(TomlTable design, TomlTable parameters, const std::optional<TableText>& table_text,
+                 Study& study);
 
 // Refuses an argument such as {inflw}, which would otherwise reach every solver as it is.
 void check_placeholders(const TomlTable& runs, const Study& study);

@@ -36,9 +36,8 @@ void add_keys(const toml::table& table, const std::string& prefix, Keys& keys) {
 Keys keys_of(const Definition& file) {
   Keys keys;
   add_keys(toml::parse(file.study), "", keys);
-  const size_t of_design =
-      keys.emplace_back(kDesignRows, design_table_in(file.table)).second.size();
-  keys.emplace_back(kWeightRows, file.table.substr(of_design));
+  const size_t of_design = keys.emplace_back(kDesignRows, file.table.of_design()).second.size();
+  keys.emplace_back(kWeightRows, file.table.view().substr(of_design));
   return keys;
 }
 

@@ -17,8 +17,9 @@ namespace fs = std::filesystem;
 
 bool has_rows_that_would_go(const Study& stored) try {
   const std::string plain =
-      plain_csv(design_table_in(stored.table_text), "", stored.design.text_columns);
-  return !plain.empty() && parse_csv(plain, "").rows != parse_csv(stored.table_text, "").rows;
+      plain_csv(stored.table_text.of_design(), "", stored.design.text_columns);
+  return !plain.empty() &&
+         parse_csv(plain, "").rows != parse_csv(stored.table_text.view(), "").rows;
 } catch (const UserError&) {
   return true;
 }
@@ -35,7 +36,8 @@ std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
   const fs::path table = home / toml::parse(text)["design"]["table"].value_or("");
   Study study = parse_study(text, file, home, read_file(table).value_or(""), locate);
   const auto& rows = stored.design.given.rows;
-  if (std::ranges::mismatch(rows, study.design.given.rows).in1 - rows.begin() < stored.runs.count)
+  if (rows.size() < stored.runs.count ||
+      rows.first(stored.runs.count) != study.design.given.rows.first(stored.runs.count))
     return std::nullopt;
   return std::pair(std::move(study), stored.runs.count);
 } catch (const UserError&) {
@@ -56,7 +58,7 @@ Study read_study_to_start(const fs::path& study_file, const fs::path& directory)
   check_fixed_keys(study, begun);
   if (!old) return study;
   for (uint32_t run = old->second; run < study.runs.count; ++run) {
-    if (!std::ranges::all_of(study.design.given.rows[run], &std::string::empty)) continue;
+    if (!std::ranges::all_of(study.design.given.rows[run], &std::string_view::empty)) continue;
     throw UserError(
         fmt::format("{} has an empty row for run {}.\n  Delete the empty rows from there on.",
                     study.design.file.string(), run));

@@ -31,8 +31,8 @@ void assign_from_column(const TomlTable& keys, Design& design) {
   }
   auto& [names, assigned] = design.scenarios;
   const bool declared = !names.empty();
-  for (const std::vector<std::string>& row : table.rows) {
-    const std::string& name = row[column];
+  for (const TableRow row : table.rows) {
+    const std::string name(row[column]);
     const size_t index = std::ranges::find(names, name) - names.begin();
     if (index == names.size() && (declared || !is_usable(name) || index == Scenarios::kMost)) {
       keys.refuse("scenario",
@@ -76,13 +76,13 @@ ParameterTable read_settings(TomlTable& scenarios, const Design& design) {
     for (const std::string& key : scenarios.subtable(name).keys()) keys.insert(key);
   }
   std::set<std::string> taken(kBuiltInPlaceholders.begin(), kBuiltInPlaceholders.end());
-  for (const std::string& name : draw_parameters(design, 0, 0).names) taken.insert(name);
+  for (const std::string& name : parameter_names(design)) taken.insert(name);
   const bool gives_name = taken.insert(kScenarioParameter).second;
   if (gives_name) settings.names = {kScenarioParameter};
   settings.names.insert(settings.names.end(), keys.begin(), keys.end());
   for (const std::string& name : design.scenarios.names) {
     TomlTable table = scenarios.subtable(name);
-    std::vector<std::string>& row = settings.rows.emplace_back(gives_name, name);
+    if (gives_name) settings.rows.add(name);
     for (const std::string& key : keys) {
       if (!table.has(key))
         table.refuse(key, "is missing.\n  Every scenario must set the same keys.");
@@ -90,8 +90,9 @@ ParameterTable read_settings(TomlTable& scenarios, const Design& design) {
         table.refuse(key, "is not a usable name.\n  Use a letter, then letters, digits or _.");
       if (taken.contains(key))
         table.refuse(key, "is the name of another placeholder.\n  Rename one of them.");
-      row.push_back(table.plain_value(key));
+      settings.rows.add(table.plain_value(key));
     }
+    settings.rows.end_row();
   }
   for (size_t column = 0; column < settings.names.size(); ++column)
     settings.types.push_back(gives_name && column == 0 ? ColumnType::kText
@@ -112,7 +113,9 @@ void give_each_run_a_row(const TomlTable& keys, uint32_t runs, Design& design) {
                                      design.file.filename().string()));
   }
   if (repeats == 1) return;
-  for (const auto& row : std::exchange(rows, {})) rows.insert(rows.end(), repeats, row);
+  for (const TableRow row : std::exchange(rows, {})) {
+    for (uint32_t copy = 0; copy < repeats; ++copy) rows.push_back(row);
+  }
 }
 
 }  // namespace
@@ -201,7 +204,7 @@ void read_scenarios(TomlTable& top, Study& study) {
     check_names(keys, "scenario", names);
   }
   if (!names.empty() && design.scenario_column != kScenarioParameter &&
-      std::ranges::count(draw_parameters(design, 0, 0).names, kScenarioParameter) > 0) {
+      std::ranges::count(parameter_names(design), kScenarioParameter) > 0) {
     top.refuse("scenarios",
                "fill {scenario}, but a parameter or a column has that name.\n  Rename it. If that "
                "column gives each run's scenario, set design.scenario = \"scenario\".");

@@ -14,7 +14,7 @@ namespace quorra::study {
 // `file` is only for messages. Relative paths in the text start from `home`, but the CSV file of
 // parameters is not read if its contents are given as `table`.
 Study parse_study(const std::string& text, const std::string& file,
-                  const std::filesystem::path& home, const std::optional<std::string>& table = {},
+                  const std::filesystem::path& home, const std::optional<TableText>& table = {},
                   const Locator& locate = locate_by_meshes());
 Study read_study(const std::filesystem::path& file, const Locator& locate = locate_by_meshes());
 // Also refuses what a study that has begun may keep: percentiles that look like fractions,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cstring>
 #include <map>
 #include <numeric>
@@ -28,19 +29,20 @@ std::optional<size_t> column_of(const ParameterTable& table, const std::string& 
 
 // The table that has the weights. Each of its rows is for `repeats` runs, one in each scenario.
 struct WeightTable {
-  std::string file, text;
+  std::string file;
+  TableText text;
   uint32_t repeats;
-  ParameterTable table = parse_csv(text, file);
+  ParameterTable table = parse_csv(text.view(), file);
 
   [[noreturn]] void refuse(size_t row, size_t column, const std::string& rest) const {
     throw UserError(fmt::format("line {} of {}, which is the row of {} {}, has \"{:.40}\" for {}{}",
-                                split_rows(text, ',', file).at(row + 1).line, file,
+                                split_rows(text.view(), ',', file).at(row + 1).line, file,
                                 repeats > 1 ? "draw" : "run", row, table.rows[row][column],
                                 table.names[column], rest));
   }
 };
 
-WeightTable read_table(TomlTable& keys, const std::optional<std::string>& tables, Study& study) {
+WeightTable read_table(TomlTable& keys, const std::optional<TableText>& tables, Study& study) {
   const Design& design = study.design;
   const uint32_t repeats = design.scenarios.assigned.empty() ? design.scenarios.count() : 1;
   std::string name;
@@ -54,14 +56,14 @@ WeightTable read_table(TomlTable& keys, const std::optional<std::string>& tables
   }
   std::string text;
   if (tables) {
-    text = tables->substr(std::min(design_table_in(*tables).size() + 1, tables->size()));
+    text = tables->of_weights();
   } else if (const std::optional<std::string> saved = try_read_file(file)) {
     text = plain_csv_of_numbers(*saved, file.string());
   } else {
     keys.refuse("table", fmt::format("names {}, which cannot be read: {}.", file.string(),
                                      std::strerror(errno)));
   }
-  study.table_text += kBetweenTables + text;
+  study.table_text = fmt::format("{}{}{}", study.table_text.view(), kBetweenTables, text);
   return {file, text, repeats};
 }
 
@@ -79,10 +81,11 @@ void check_row_count(const TomlTable& keys, const WeightTable& given, const Stud
 }
 
 // Programs save the same number with more or fewer digits.
-bool are_alike(const std::string& one, const std::string& other) {
+bool are_alike(std::string_view one, std::string_view other) {
+  if (one == other) return true;
   const std::optional<double> a = parse_number(one), b = parse_number(other);
-  if (!a || !b || (parse_whole(one) && parse_whole(other))) return one == other;
-  return one == other || std::abs(*a - *b) <= 1e-5 * std::abs(*a);
+  if (!a || !b || (parse_whole(one) && parse_whole(other))) return false;
+  return std::abs(*a - *b) <= 1e-5 * std::abs(*a);
 }
 
 using Column = std::vector<std::string>;
@@ -91,7 +94,7 @@ using Column = std::vector<std::string>;
 Column values_in(const ParameterTable& table, size_t column, size_t count, size_t stride = 1) {
   Column values;
   for (size_t row = 0; row < std::min(count * stride, table.rows.size()); row += stride)
-    values.push_back(table.rows[row][column]);
+    values.emplace_back(table.rows[row][column]);
   return values;
 }
 
@@ -139,7 +142,10 @@ Column shares_in(const Column& weights) {
 // them.
 bool names_its_runs(const WeightTable& given, const Study& study) {
   const ParameterTable &table = given.table, &design = study.design.given;
-  const Column names = split_rows(given.text, ',', given.file).front().fields;
+  Column names;  // with "run", which parse_csv() drops
+  for_each_row(given.text.view(), ',', given.file, [&](const CsvRow& row) {
+    if (names.empty()) names = row.fields;
+  });
   if (std::ranges::count(names, "run") || std::ranges::count(names, "draw")) return true;
   Column keys(table.rows.size());
   for (size_t column = 0; column < table.names.size(); ++column) {
@@ -188,7 +194,7 @@ void check_unsorted(const WeightTable& given, const Study& study) {
   check_against(given, study, study.design.given, given.repeats, "design.table has");
   ParameterTable counts{.names = {"", ""}, .types = {ColumnType::kText, ColumnType::kText}};
   for (size_t row = 0; row < given.table.rows.size(); ++row)
-    counts.rows.push_back({std::to_string(row), std::to_string(row + 1)});
+    counts.rows.push_back(std::array{std::to_string(row), std::to_string(row + 1)});
   check_against(given, study, counts, 1, "counting the rows gives");
 }
 
@@ -196,8 +202,7 @@ WeightTable table_of(const Study& study) {
   const estimator::Scenarios& scenarios = study.design.scenarios;
   const uint32_t repeats = scenarios.assigned.empty() ? scenarios.count() : 1;
   if (study.weights.in_design_table) return {"design.table", study.table_text, repeats};
-  return {"weights.table", study.table_text.substr(study.table_text.find(kBetweenTables) + 1),
-          repeats};
+  return {"weights.table", std::string(study.table_text.of_weights()), repeats};
 }
 
 // Without ids, a row is known only by what an edit has left in it. Refuses new weights that differ
@@ -248,8 +253,9 @@ void check_alignment(const WeightTable& given, const Study& study) {
       continue;
     std::vector<std::string> found, expected;
     for (size_t row = 0; row < table.rows.size(); ++row) {
-      found.push_back(table.rows[row][column]);
-      expected.push_back(shared ? design.rows[row * given.repeats][*shared] : std::to_string(row));
+      found.emplace_back(table.rows[row][column]);
+      expected.push_back(shared ? std::string(design.rows[row * given.repeats][*shared])
+                                : std::to_string(row));
     }
     const size_t row = std::ranges::mismatch(found, expected, are_alike).in1 - found.begin();
     const bool is_real = shared && design.type_of(*shared) == ColumnType::kReal;
@@ -287,7 +293,7 @@ std::vector<double> read_set(const TomlTable& keys, const WeightTable& given,
   return rates;
 }
 
-void read_sets(TomlTable& keys, const std::optional<std::string>& tables, Study& study) {
+void read_sets(TomlTable& keys, const std::optional<TableText>& tables, Study& study) {
   Weights& weights = study.weights;
   if (weights.sets.empty() ||
       std::set(weights.sets.begin(), weights.sets.end()).size() < weights.sets.size())
@@ -384,7 +390,14 @@ void drop_column(ParameterTable& table, const std::string& name) {
   if (!column) return;
   const auto drop = [&](auto& row) { row.erase(row.begin() + std::ptrdiff_t(*column)); };
   drop(table.names), drop(table.types);
-  std::ranges::for_each(table.rows, drop);
+  TableRows rest;
+  for (const TableRow row : table.rows) {
+    for (size_t other = 0; other < row.size(); ++other) {
+      if (other != column) rest.add(row[other]);
+    }
+    rest.end_row();
+  }
+  table.rows = rest;
 }
 
 }  // namespace
@@ -392,7 +405,7 @@ void drop_column(ParameterTable& table, const std::string& name) {
 // Weights allow for rare events that were sampled on purpose: in 160 stratified runs, one cell's
 // p99 was 1.70 m, and its 100-year depth 0.54 m. Off because they need kept values, and only the
 // user has them. Give them if the runs are not equally likely. See journal/weights.md.
-void read_weights(TomlTable& top, const std::optional<std::string>& tables, Study& study) {
+void read_weights(TomlTable& top, const std::optional<TableText>& tables, Study& study) {
   Weights& weights = study.weights;
   TomlTable keys = top.subtable("weights");
   keys.get("columns", weights.sets);

@@ -7,7 +7,7 @@ namespace quorra::study {
 
 // Reads [weights], `return_periods` and each field's `weighted`, after all the other keys. The file
 // that weights.table names is not read if the study's `tables` are given.
-void read_weights(TomlTable& top, const std::optional<std::string>& tables, Study& study);
+void read_weights(TomlTable& top, const std::optional<TableText>& tables, Study& study);
 
 // Throws UserError if the edit may have sorted a table of weights that does not name its runs.
 void check_weights_unsorted(const Study& before, const Study& after);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -27,8 +29,7 @@ struct Record {
   Copies copies;
 };
 
-std::optional<Record<Cache>> cache_in(const fs::path& study_path) {
-  const std::optional<std::string> contents = read_with_spare(study_path, Entry::kDefinition);
+std::optional<Record<Cache>> decode_cache(const std::optional<std::string>& contents) {
   std::optional<Decoder> decoder = if_sound(contents);
   if (!decoder) return std::nullopt;
   Record<Cache> record;
@@ -40,6 +41,28 @@ std::optional<Record<Cache>> cache_in(const fs::path& study_path) {
   if (decoder->rest().empty()) return record;  // format 7 ends here
   decoder->get(definition.meshes);
   decoder->get(mark);
+  return record;
+}
+
+// A start reads the cache dozens of times. So a large one is remembered by the seal of its spare,
+// which is a checksum of all that it holds, and is believed first.
+std::optional<Record<Cache>> cache_in(const fs::path& study_path) {
+  constexpr size_t kSmallestRemembered = 1 << 20;
+  static std::mutex mutex;
+  static std::string seal;
+  static std::optional<Record<Cache>> remembered;
+  if (const std::scoped_lock lock(mutex);
+      remembered && seal == seal_on_spare(study_path, Entry::kDefinition))
+    return remembered;
+  const std::optional<std::string> contents = read_with_spare(study_path, Entry::kDefinition);
+  std::optional<Record<Cache>> record = decode_cache(contents);
+  if (record && contents->size() >= kSmallestRemembered) {
+    const std::scoped_lock lock(mutex);
+    if (remembered && remembered->contents.definition.table == record->contents.definition.table)
+      record->contents.definition.table = remembered->contents.definition.table;
+    seal = seal_of(name_of(Entry::kDefinition), *contents);
+    remembered = record;
+  }
   return record;
 }
 
@@ -62,8 +85,8 @@ std::optional<Record<Proposal>> proposal_in(const fs::path& study_path) {
 }
 
 // Returns whether the file is now Quorra's copy of `text`.
-bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text,
-                const std::string& text, bool is_an_edit) {
+bool renew_copy(const fs::path& file, bool was_ours, std::string_view old_text,
+                std::string_view text, bool is_an_edit) {
   if (text.empty()) return false;
   if (std::error_code error;
       fs::symlink_status(reach(file), error).type() != fs::file_type::not_found) {
@@ -91,12 +114,12 @@ Copies renew_copies(const fs::path& study_path, const Definition& now, bool is_a
   }
   return {renew_copy(study_path / Entry::kStudyFile, old.copies.study_file, old.contents.study,
                      now.study, is_an_edit),
-          renew_copy(study_path / Entry::kTable, old.copies.table,
-                     design_table_in(old.contents.table), design_table_in(now.table), is_an_edit)};
+          renew_copy(study_path / Entry::kTable, old.copies.table, old.contents.table.of_design(),
+                     now.table.of_design(), is_an_edit)};
 }
 
-std::string digest_of(const std::string& study, const std::string& table) {
-  return fmt::format("{:016x}", checksum(bytes_of(study), checksum(bytes_of(table))));
+std::string digest_of(const std::string& study, const TableText& table) {
+  return fmt::format("{:016x}", checksum(bytes_of(study), checksum(bytes_of(table.view()))));
 }
 
 }  // namespace
@@ -108,9 +131,13 @@ std::string digest_of(const Definition& definition) {
 std::string digest_of(const Study& study) { return digest_of(study.text, study.table_text); }
 
 std::string bytes_for_ledger(const Definition& definition) {
+  return fmt::format("{}{}", definition.table.view(), bytes_after_table(definition));
+}
+
+std::string bytes_after_table(const Definition& definition) {
   Bytes rest = encode(Definition{definition.study, "", definition.meshes, definition.times});
-  Encoder(rest).put(uint64_t{definition.table.size()});
-  return definition.table + std::string(text_of(rest));
+  Encoder(rest).put(uint64_t{definition.table.view().size()});
+  return std::string(text_of(rest));
 }
 
 Definition definition_in(std::string_view bytes) {
@@ -119,7 +146,7 @@ Definition definition_in(std::string_view bytes) {
   const auto table = decode<uint64_t>(bytes_of(bytes.substr(body.size())));
   if (table > body.size()) throw CorruptData("a definition's table is cut short");
   auto definition = decode<Definition>(bytes_of(body.substr(table)));
-  definition.table = body.substr(0, table);
+  definition.table = std::string(body.substr(0, table));
   return definition;
 }
 

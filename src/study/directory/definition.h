@@ -19,7 +19,7 @@ namespace quorra::study {
 // A study's file, and what a host needs of the files that it names.
 struct Definition {
   std::string study;
-  std::string table;  // empty if the study names none
+  TableText table;  // empty if the study names none
   MeshFingerprints meshes;
   SourceTimes times;  // which follow from `study`; for solvers, whose library reads no TOML
   bool operator==(const Definition&) const = default;
@@ -32,6 +32,8 @@ std::string digest_of(const Study& study);
 
 // As the ledger has it. The table comes first, so that most edits change only the last bytes.
 std::string bytes_for_ledger(const Definition& definition);
+// The part of those that follows the table.
+std::string bytes_after_table(const Definition& definition);
 // Throws CorruptData.
 Definition definition_in(std::string_view bytes);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "platform/base/bytes.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -13,12 +15,15 @@ namespace fs = std::filesystem;
 
 constexpr size_t kSealSize = 17;
 
-std::string seal_of(std::string_view name, std::string_view text) {
-  return fmt::format("{:016x}\n", checksum(bytes_of(text), checksum(bytes_of(name))));
+bool is_sealed(std::string_view name, std::string_view contents) {
+  return contents.size() >= kSealSize &&
+         contents.ends_with(seal_of(name, contents.substr(0, contents.size() - kSealSize)));
 }
 
-std::optional<std::string> text_in(Entry entry, const std::optional<std::string>& spare) {
-  return spare ? unsealed(name_of(entry), *spare) : std::nullopt;
+std::optional<std::string> text_in(Entry entry, std::optional<std::string> spare) {
+  if (!spare || !is_sealed(name_of(entry), *spare)) return std::nullopt;
+  spare->resize(spare->size() - kSealSize);
+  return spare;
 }
 
 // A secret stays as open as it was: to its owner alone, or to a group.
@@ -33,15 +38,28 @@ int mode_of(const fs::path& study_path, Entry entry) {
 
 }  // namespace
 
+std::string seal_of(std::string_view name, std::string_view text) {
+  return fmt::format("{:016x}\n", checksum(bytes_of(text), checksum(bytes_of(name))));
+}
+
+std::string seal_on_spare(const fs::path& study_path, Entry entry) {
+  std::string seal(kSealSize, '\0');
+  std::ifstream(reach(spare_of(study_path, entry)))
+      .seekg(-std::streamoff{kSealSize}, std::ios::end)
+      .read(seal.data(), kSealSize);
+  return seal;
+}
+
 std::string sealed(std::string_view name, std::string_view text) {
-  return std::string(text) + seal_of(name, text);
+  std::string whole;
+  whole.reserve(text.size() + kSealSize);
+  whole.append(text).append(seal_of(name, text));
+  return whole;
 }
 
 std::optional<std::string> unsealed(std::string_view name, std::string_view contents) {
-  if (contents.size() < kSealSize) return std::nullopt;
-  const std::string_view text = contents.substr(0, contents.size() - kSealSize);
-  if (!contents.ends_with(seal_of(name, text))) return std::nullopt;
-  return std::string(text);
+  if (!is_sealed(name, contents)) return std::nullopt;
+  return std::string(contents.substr(0, contents.size() - kSealSize));
 }
 
 fs::path spare_of(const fs::path& study_path, Entry entry) {

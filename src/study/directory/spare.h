@@ -34,4 +34,9 @@ bool mend_from_spare(const std::filesystem::path& study_path, Entry entry);
 // Writes the spare afresh, from whichever of the two is believed.
 void renew_spare(const std::filesystem::path& study_path, Entry entry);
 
+// What sealed() puts after the text.
+std::string seal_of(std::string_view name, std::string_view text);
+// The last bytes of the spare, unchecked. They are no seal if it cannot be read.
+std::string seal_on_spare(const std::filesystem::path& study_path, Entry entry);
+
 }  // namespace quorra::study

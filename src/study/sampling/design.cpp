@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "platform/base/bytes.h"
 #include "platform/base/errors.h"
@@ -27,11 +26,13 @@ double fraction_of(uint64_t bits) { return (static_cast<double>(bits >> 32) + 0.
 
 template <class Group = std::identity>
 std::vector<uint32_t> shuffled(uint64_t stream, uint32_t count, Group group_of = {}) {
-  std::vector<uint64_t> keys(count);
-  for (uint32_t item = 0; item < count; ++item) keys[item] = random_at(stream, group_of(item));
-  std::vector<uint32_t> order(count);
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](uint32_t item) { return keys[item]; });
+  std::vector<std::pair<uint64_t, uint32_t>> keys(count);
+  for (uint32_t item = 0; item < count; ++item)
+    keys[item] = {random_at(stream, group_of(item)), item};
+  std::ranges::sort(keys);
+  std::vector<uint32_t> order;
+  order.reserve(count);
+  for (const auto& [key, item] : keys) order.push_back(item);
   return order;
 }
 
@@ -126,28 +127,41 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
                     "the end of that file, or ask for fewer runs.",
                     count, table.rows.size()));
   }
-  table.rows.resize(count);
   const ParameterTable& settings = design.settings;
-  for (size_t column = 0; column < settings.names.size(); ++column) {
-    table.names.push_back(settings.names[column]);
-    table.types.push_back(settings.types[column]);
-    for (uint32_t run = 0; run < count; ++run)
-      table.rows[run].push_back(settings.rows[design.scenarios.of(run)][column]);
+  table.names = parameter_names(design);
+  table.types.insert(table.types.end(), settings.types.begin(), settings.types.end());
+  if (!table.names.empty() && table.names == design.given.names) {
+    table.rows = table.rows.first(count);
+    return table;
+  }
+  std::vector<std::vector<double>> shares;
+  for (const Parameter& parameter : design.parameters) {
+    shares.push_back(draw_shares(design.sampling, design.seed, parameter.name, shares.size(),
+                                 planned_runs, design.scenarios.draws(count)));
   }
   const std::vector<uint32_t> draws = design.scenarios.draw_of_each(count);
-  for (size_t index = 0; index < design.parameters.size(); ++index) {
-    const Parameter& parameter = design.parameters[index];
-    const std::vector<double> shares =
-        draw_shares(design.sampling, design.seed, parameter.name, index, planned_runs,
-                    design.scenarios.draws(count));
-    table.names.push_back(parameter.name);
-    for (uint32_t run = 0; run < count; ++run) {
+  table.rows = {};
+  for (uint32_t run = 0; run < count; ++run) {
+    for (size_t column = 0; column < design.given.names.size(); ++column)
+      table.rows.add(design.given.rows[run][column]);
+    for (size_t column = 0; column < settings.names.size(); ++column)
+      table.rows.add(settings.rows[design.scenarios.of(run)][column]);
+    for (size_t index = 0; index < shares.size(); ++index) {
       // Twelve digits: more than any input is known to, and the same from every maths library.
-      const double value = parameter.distribution.quantile(shares[draws[run]]);
-      table.rows[run].push_back(fmt::format("{:.12g}", value));
+      const double value =
+          design.parameters[index].distribution.quantile(shares[index][draws[run]]);
+      table.rows.add(fmt::format("{:.12g}", value));
     }
+    table.rows.end_row();
   }
   return table;
+}
+
+std::vector<std::string> parameter_names(const Design& design) {
+  std::vector<std::string> names = design.given.names;
+  names.insert(names.end(), design.settings.names.begin(), design.settings.names.end());
+  for (const Parameter& parameter : design.parameters) names.push_back(parameter.name);
+  return names;
 }
 
 std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count,
@@ -158,9 +172,9 @@ std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count,
 
 size_t widest_row(const Design& design) {
   constexpr size_t kPunctuation = 3, kDrawn = 40;
-  const auto width = [](const std::vector<std::string>& texts) {
+  const auto width = [](const auto& texts) {
     size_t bytes = 0;
-    for (const std::string& text : texts) bytes += text.size() + kPunctuation;
+    for (const std::string_view text : texts) bytes += text.size() + kPunctuation;
     return bytes;
   };
   size_t widest = 0;

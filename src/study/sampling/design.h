@@ -59,6 +59,9 @@ uint32_t runs_per_draw(const Design& design);
 // even over those. Throws UserError if the user's file has too few rows.
 ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint32_t count);
 
+// The names that draw_parameters() gives, in its order.
+std::vector<std::string> parameter_names(const Design& design);
+
 // For each of the first `count` draws, the share of the distribution that lies below its value of
 // the parameter with this name and this index in the design.
 std::vector<double> draw_shares(Sampling sampling, uint64_t seed, std::string_view name,

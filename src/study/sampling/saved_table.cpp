@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <regex>
 #include <set>
 #include <span>
 #include <utility>
 
+#include "platform/base/codec.h"
 #include "platform/base/errors.h"
 #include "platform/base/text.h"
 #include "study/sampling/table.h"
@@ -26,7 +28,10 @@ bool matches(const std::string& text, const std::regex& pattern) {
 
 bool is_nan(std::string_view text) {
   static const std::regex kNan(R"([-+]?(nan(\(\w*\))?|1\.#([qs]nan|ind)\d*))", std::regex::icase);
-  return text.find_first_of("nN") != text.npos && matches(std::string(text), kNan);
+  const size_t start = text.starts_with('-') || text.starts_with('+');
+  const bool may_be = text.size() >= start + 3 &&
+                      (std::tolower(uint8_t(text[start])) == 'n' || text[start + 2] == '#');
+  return may_be && matches(std::string(text), kNan);
 }
 
 bool is_number(std::string_view text) { return !is_nan(text) && parse_number(text).has_value(); }
@@ -54,6 +59,8 @@ bool is_dressed_number(const std::string& text) {
   // As in (1 0 0) or 1,2,3. A mark between thousands has three digits after it, or lakhs two.
   static const std::regex kList(R"(\(?[-+]?[\d.]+(( +[-+]?[\d.]+)+|(, ?[-+]?[\d.]+){2,})\)?)");
   static const std::regex kGrouped(R"(\(?[-+]?[1-9]\d{0,2}(,\d\d)*([ ,]\d{3})+(\.\d*)?\)?)");
+  if (std::ranges::any_of(text, [](unsigned char c) { return c < 0x80 && std::isalpha(c); }))
+    return false;
   if (matches(text, kList) && !matches(text, kGrouped)) return false;
   std::string bare = text;
   std::erase_if(bare, [](unsigned char c) {
@@ -68,7 +75,8 @@ bool is_word(const std::string& text) {
 
 bool is_total(const CsvRow& row) {
   static const std::regex kLabel("(grand )?(totals?|sum):?", std::regex::icase);
-  return matches(row.fields[0], kLabel);
+  const std::string& label = row.fields[0];
+  return label.find_first_of("0123456789") == label.npos && matches(label, kLabel);
 }
 
 // Names have none of these in them, so the first row tells.
@@ -154,9 +162,13 @@ class Sheet {
   }
 
   bool is_how_it_reads(std::string_view bytes) const {
-    return separator_ == ',' && !wide_encoding_of(bytes) &&
-           std::ranges::equal(split_rows(bytes, ',', source_), rows_, {}, &CsvRow::fields,
-                              &CsvRow::fields);
+    if (separator_ != ',' || wide_encoding_of(bytes)) return false;
+    size_t count = 0;
+    bool is_same = true;
+    for_each_row(bytes, ',', source_, [&](const CsvRow& row) {
+      is_same = is_same && count < rows_.size() && rows_[count++].fields == row.fields;
+    });
+    return is_same && count == rows_.size();
   }
 
  private:
@@ -197,7 +209,11 @@ class Sheet {
     size_t numbers = 0, words = 0;
     for (const CsvRow& row : values()) {
       const std::string& value = row.fields[column];
-      if (!is_gap(value)) ++(is_word(value) ? words : numbers);
+      if (is_number(value)) {
+        ++numbers;
+      } else if (!is_gap(value)) {
+        ++(is_word(value) ? words : numbers);
+      }
     }
     return numbers > 0 && numbers >= words;
   }
@@ -261,6 +277,7 @@ class Sheet {
       return fmt::format("{} If the solver is to get it as it is, add \"{}\" to design.text.",
                          first, names()[column]);
     };
+    if (std::ranges::all_of(columns, [&](size_t at) { return is_number(row.fields[at]); })) return;
     for (const size_t column : columns) {
       if (!is_word(row.fields[column]) || !is_no_run(row, column)) continue;
       refuse(row, "has no numbers where the other rows have, but would be a run",
@@ -282,13 +299,46 @@ class Sheet {
   std::vector<CsvRow> rows_;
 };
 
+// Whether a Sheet would surely find nothing to mend or refuse, as in most large tables: it has
+// names and commas, no quotes and no gaps, and each column is all numbers or all words. This keeps
+// no row, and so saves a string for each value (journal/large-tables.md).
+bool is_plainly_sound(std::string_view bytes) {
+  if (bytes.find('"') != bytes.npos || !is_ascii_text(bytes)) return false;
+  for (size_t at = 0; (at = bytes.find('\r', at)) != bytes.npos;) {
+    if (!bytes.substr(++at).starts_with('\n')) return false;
+  }
+  std::vector<std::string> names;
+  std::vector<char> are_numbers;
+  bool is_sound = separator_of(bytes) == ',', ends_with_total = false;
+  for_each_row(bytes, ',', "", [&](const CsvRow& row) {
+    if (names.empty()) return void(names = row.fields);
+    is_sound = is_sound && row.fields.size() == names.size();
+    for (size_t column = 0; is_sound && column < names.size(); ++column) {
+      const std::string& value = row.fields[column];
+      if (are_numbers.size() == column) are_numbers.push_back(is_number(value));
+      is_sound = are_numbers[column] ? is_number(value) : is_word(value);
+    }
+    ends_with_total = is_sound && !are_numbers[0] && is_total(row);
+  });
+  return is_sound && !ends_with_total && !are_numbers.empty() &&
+         std::ranges::all_of(names, is_identifier) &&
+         std::set(names.begin(), names.end()).size() == names.size();
+}
+
 }  // namespace
 
 std::string plain_csv(std::string_view bytes, std::string_view source,
                       const std::vector<std::string>& text_columns) {
-  Sheet sheet(as_plain_text(bytes), source);
-  sheet.check_numbers(text_columns);
-  return sheet.is_how_it_reads(bytes) ? std::string(bytes) : sheet.text();
+  static std::atomic<uint64_t> last_plain = 0;  // a start reads the same table several times
+  const uint64_t digest = checksum(bytes_of(bytes), checksum(encode(text_columns)));
+  if (digest == last_plain) return std::string(bytes);
+  if (!is_plainly_sound(bytes)) {
+    Sheet sheet(as_plain_text(bytes), source);
+    sheet.check_numbers(text_columns);
+    if (!sheet.is_how_it_reads(bytes)) return sheet.text();
+  }
+  last_plain = digest;
+  return std::string(bytes);
 }
 
 std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source) {
@@ -299,7 +349,9 @@ std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source
 
 void check_points_are_decimal(std::string_view bytes, std::string_view source,
                               const std::vector<std::string>& text_columns) {
-  Sheet sheet(as_plain_text(bytes), source);
+  std::string text = as_plain_text(bytes);
+  if (!text.starts_with("sep=") && separator_of(text) == ',') return;
+  Sheet sheet(std::move(text), source);
   sheet.doubt_points();
   sheet.mend_numbers(text_columns);
 }

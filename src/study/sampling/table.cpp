@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <cstring>
+#include <mutex>
 #include <set>
 #include <span>
 
+#include "platform/base/bytes.h"
 #include "platform/base/errors.h"
 #include "platform/base/utf8.h"
 
@@ -18,12 +21,16 @@ using Row = std::vector<std::string>;
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // spreadsheets write one
 
-// Removes one field from the front of `text`, leaving the separator or newline that ends it.
-std::string take_field(std::string_view& text, char separator, std::string_view source) {
-  const std::string_view blanks = separator == '\t' ? " \r" : " \t\r";
-  const auto skip = [&text](size_t count) { text.remove_prefix(std::min(count, text.size())); };
-  skip(text.find_first_not_of(blanks));
-  std::string field;
+constexpr size_t kSmallestRemembered = 1 << 20;
+
+// Moves one field from the front of `text`, leaving the separator or newline that ends it.
+void take_field(std::string_view& text, char separator, std::string_view source,
+                std::string& field) {
+  const auto is_blank = [separator](char letter) {
+    return letter == ' ' || letter == '\r' || (letter == '\t' && separator != '\t');
+  };
+  while (!text.empty() && is_blank(text.front())) text.remove_prefix(1);
+  field.clear();
   for (bool first = true; text.starts_with('"'); first = false) {
     const size_t close = text.find('"', 1);
     if (close == text.npos) {
@@ -31,25 +38,14 @@ std::string take_field(std::string_view& text, char separator, std::string_view 
     }
     if (!first) field += '"';
     field += text.substr(1, close - 1);
-    skip(close + 1);
+    text.remove_prefix(close + 1);
   }
-  const std::string_view bare = text.substr(0, text.find_first_of(std::string{separator, '\n'}));
-  skip(bare.size());
-  return field.append(bare.substr(0, bare.find_last_not_of(blanks) + 1));
-}
-
-void drop_run_column(ParameterTable& table, std::string_view source) {
-  table.names.erase(table.names.begin());
-  for (size_t run = 0; run < table.rows.size(); ++run) {
-    Row& row = table.rows[run];
-    if (row.front() != std::to_string(run)) {
-      throw UserError(
-          fmt::format("{} has run \"{}\" where run {} belongs. Runs are its rows, counted from 0: "
-                      "put them in order, or remove the column.",
-                      source, row.front(), run));
-    }
-    row.erase(row.begin());
-  }
+  size_t end = 0;
+  while (end < text.size() && text[end] != separator && text[end] != '\n') ++end;
+  std::string_view bare = text.substr(0, end);
+  text.remove_prefix(end);
+  while (!bare.empty() && is_blank(bare.back())) bare.remove_suffix(1);
+  field += bare;
 }
 
 // Whether a double keeps all that the text says. It drops leading zeros, and a seed's last digits.
@@ -59,17 +55,54 @@ bool is_real(std::string_view text) {
   text.remove_prefix(text.starts_with('+'));
   const std::string_view digits = text.substr(text.starts_with('-'));
   if (digits.size() > 1 && digits[0] == '0' && std::isdigit(digits[1])) return false;
-  return digits.find_first_not_of("0123456789") != digits.npos ||
+  return std::ranges::any_of(digits, [](char letter) { return letter < '0' || letter > '9'; }) ||
          fmt::format("{:.0f}", *number) == text;
+}
+
+ParameterTable parse_afresh(std::string_view text, std::string_view source) {
+  check_encoding(text, source);
+  ParameterTable table;
+  table.rows.reserve(text.size() + 1, text.size() / 2);  // which takes no memory until it is used
+  // They are kept for the end, so that a fault of the whole file is named before one of a row.
+  std::string wrong_width, wrong_run;
+  for_each_row(text, ',', source, [&](const CsvRow& row) {
+    const Row& fields = row.fields;
+    if (table.names.empty()) return void(table.names = fields);
+    if (!wrong_width.empty()) return;
+    const size_t run = table.rows.size();
+    if (fields.size() != table.names.size()) {
+      wrong_width = fmt::format("{} has {} columns, but its row for run {} has {}: {}", source,
+                                table.names.size(), run, fields.size(), fmt::join(fields, ","));
+      return;
+    }
+    const bool has_run = table.names.front() == "run";
+    if (has_run && wrong_run.empty() && fields.front() != std::to_string(run)) {
+      wrong_run = fmt::format(
+          "{} has run \"{}\" where run {} belongs. Runs are its rows, counted from 0: put them in "
+          "order, or remove the column.",
+          source, fields.front(), run);
+    }
+    table.rows.push_back(std::span(fields).subspan(has_run));
+  });
+  if (table.names.empty()) {
+    throw UserError(
+        fmt::format("{} is empty. It needs a row of names, then a row for each run.", source));
+  }
+  check_names(table.names, source);
+  if (!wrong_width.empty()) throw UserError(wrong_width);
+  if (!wrong_run.empty()) throw UserError(wrong_run);
+  if (table.names.front() == "run") table.names.erase(table.names.begin());
+  for (size_t column = 0; column < table.names.size(); ++column)
+    table.types.push_back(narrowest_type(table.rows, column));
+  return table;
 }
 
 }  // namespace
 
-ColumnType narrowest_type(const std::vector<Row>& rows, size_t column) {
-  if (std::ranges::all_of(rows,
-                          [&](const Row& row) { return parse_whole(row[column]).has_value(); }))
+ColumnType narrowest_type(const TableRows& rows, size_t column) {
+  if (std::ranges::all_of(rows, [&](TableRow row) { return parse_whole(row[column]).has_value(); }))
     return ColumnType::kWhole;
-  const bool real = std::ranges::all_of(rows, [&](const Row& row) { return is_real(row[column]); });
+  const bool real = std::ranges::all_of(rows, [&](TableRow row) { return is_real(row[column]); });
   return real ? ColumnType::kReal : ColumnType::kText;
 }
 
@@ -87,7 +120,7 @@ const char* name_of(ColumnType type) {
 
 std::optional<std::vector<double>> ParameterTable::numbers(size_t column) const {
   std::vector<double> values;
-  for (const Row& row : rows) {
+  for (const TableRow row : rows) {
     const std::optional<double> value = parse_number(row[column]);
     if (!value) return std::nullopt;
     values.push_back(std::isnan(*value) ? INFINITY : *value);
@@ -99,7 +132,7 @@ ParameterTable::Column ParameterTable::typed(size_t column) const {
   const auto each = [&](auto convert) {
     std::vector<decltype(convert(""))> values;
     values.reserve(rows.size());
-    for (const Row& row : rows) values.push_back(convert(row[column].c_str()));
+    for (const TableRow row : rows) values.push_back(convert(row[column].data()));
     return values;
   };
   switch (type_of(column)) {
@@ -116,7 +149,7 @@ ParameterTable::Column ParameterTable::typed(size_t column) const {
 std::string ParameterTable::describe(size_t run) const {
   Row pairs;
   for (size_t column = 0; column < names.size(); ++column) {
-    pairs.push_back(names[column] + '=' + rows.at(run)[column]);
+    pairs.push_back(fmt::format("{}={}", names[column], rows.at(run)[column]));
   }
   return fmt::to_string(fmt::join(pairs, ", "));
 }
@@ -139,21 +172,31 @@ std::optional<int64_t> parse_whole(std::string_view text) {
   return std::to_string(value) == text ? std::optional(value) : std::nullopt;
 }
 
-std::vector<CsvRow> split_rows(std::string_view text, char separator, std::string_view source) {
+void for_each_row(std::string_view text, char separator, std::string_view source,
+                  const std::function<void(const CsvRow&)>& take) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  std::vector<CsvRow> rows;
-  for (size_t line = 1; !text.empty();) {
-    const char* const begin = text.data();
-    const bool is_blank = text.substr(0, text.find('\n')).find_first_not_of(" \t\r") == text.npos;
-    CsvRow row = {line, {take_field(text, separator, source)}};
-    while (text.starts_with(separator)) {
-      text.remove_prefix(1);
-      row.fields.push_back(take_field(text, separator, source));
+  for (CsvRow row = {1}; !text.empty();) {
+    const std::string_view before = text;
+    const size_t start = text.front() > ' ' ? 0 : text.find_first_not_of(" \t\r");
+    const bool is_blank = start == text.npos || text[start] == '\n';
+    size_t width = 0;
+    for (bool has_more = true; has_more; ++width) {
+      if (width == row.fields.size()) row.fields.emplace_back();
+      take_field(text, separator, source, row.fields[width]);
+      has_more = text.starts_with(separator);
+      if (!text.empty()) text.remove_prefix(1);
     }
-    if (!text.empty()) text.remove_prefix(1);
-    line += std::count(begin, text.data(), '\n');
-    if (!is_blank) rows.push_back(std::move(row));
+    row.fields.resize(width);
+    if (!is_blank) take(row);
+    const std::string_view taken = before.substr(0, before.size() - text.size());
+    for (size_t at = 0; (at = taken.find('\n', at)) != taken.npos; ++at) ++row.line;
   }
+}
+
+std::vector<CsvRow> split_rows(std::string_view text, char separator, std::string_view source) {
+  std::vector<CsvRow> rows;
+  rows.reserve(std::ranges::count(text, '\n') + 1);
+  for_each_row(text, separator, source, [&](const CsvRow& row) { rows.push_back(row); });
   return rows;
 }
 
@@ -168,7 +211,19 @@ void check_names(const Row& names, std::string_view source) {
   }
 }
 
+bool is_ascii_text(std::string_view text) {
+  uint64_t bits = 0;
+  for (size_t at = 0; at < text.size(); at += sizeof bits) {
+    uint64_t some = 0;
+    at + sizeof some <= text.size() ? std::memcpy(&some, &text[at], sizeof some)
+                                    : std::memcpy(&some, &text[at], text.size() - at);
+    bits |= some;
+  }
+  return (bits & 0x8080808080808080) == 0 && text.find('\0') == text.npos;
+}
+
 void check_encoding(std::string_view text, std::string_view source) {
+  if (is_ascii_text(text)) return;
   const size_t bad = std::min(utf8_prefix(text), text.find('\0'));
   if (bad == text.size()) return;
   throw UserError(fmt::format(
@@ -178,24 +233,14 @@ void check_encoding(std::string_view text, std::string_view source) {
 }
 
 ParameterTable parse_csv(std::string_view text, std::string_view source) {
-  check_encoding(text, source);
-  std::vector<CsvRow> rows = split_rows(text, ',', source);
-  if (rows.empty()) {
-    throw UserError(
-        fmt::format("{} is empty. It needs a row of names, then a row for each run.", source));
-  }
-  check_names(rows.front().fields, source);
-  ParameterTable table = {rows.front().fields};
-  for (CsvRow& row : std::span(rows).subspan(1)) table.rows.push_back(std::move(row.fields));
-  for (size_t run = 0; run < table.rows.size(); ++run) {
-    if (table.rows[run].size() == table.names.size()) continue;
-    throw UserError(fmt::format("{} has {} columns, but its row for run {} has {}: {}", source,
-                                table.names.size(), run, table.rows[run].size(),
-                                fmt::join(table.rows[run], ",")));
-  }
-  if (table.names.front() == "run") drop_run_column(table, source);
-  for (size_t column = 0; column < table.names.size(); ++column)
-    table.types.push_back(narrowest_type(table.rows, column));
+  if (text.size() < kSmallestRemembered) return parse_afresh(text, source);
+  static std::mutex mutex;
+  static std::pair<uint64_t, ParameterTable> last;
+  const uint64_t digest = checksum(bytes_of(text));
+  if (const std::scoped_lock lock(mutex); last.first == digest) return last.second;
+  ParameterTable table = parse_afresh(text, source);
+  const std::scoped_lock lock(mutex);
+  last = {digest, table};
   return table;
 }
 

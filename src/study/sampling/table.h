@@ -3,23 +3,26 @@
 
 #include <cctype>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
 #include <vector>
 
+#include "study/sampling/table_rows.h"
+
 namespace quorra::study {
 
 // The narrowest type that holds every value of a column as it is meant. So 0042 is text.
 enum class ColumnType : uint8_t { kWhole, kReal, kText };
 const char* name_of(ColumnType type);
-ColumnType narrowest_type(const std::vector<std::vector<std::string>>& rows, size_t column);
+ColumnType narrowest_type(const TableRows& rows, size_t column);
 
 // Values are kept as the text that the solver is given, so a column may also name meshes or models.
 struct ParameterTable {
   std::vector<std::string> names;
-  std::vector<std::vector<std::string>> rows;  // rows[run][column]
+  TableRows rows;                 // rows[run][column]
   std::vector<ColumnType> types;  // of the columns from a file; those after them are drawn
 
   ColumnType type_of(size_t column) const {
@@ -49,7 +52,10 @@ struct CsvRow {
 
 // The steps of parse_csv(). They throw as it does. Blank lines are not rows. Text must be UTF-8,
 // since neither JSON nor NetCDF could give other bytes back as they are.
+bool is_ascii_text(std::string_view text);
 void check_encoding(std::string_view text, std::string_view source);
+void for_each_row(std::string_view text, char separator, std::string_view source,
+                  const std::function<void(const CsvRow&)>& take);
 std::vector<CsvRow> split_rows(std::string_view text, char separator, std::string_view source);
 void check_names(const std::vector<std::string>& names, std::string_view source);
 
@@ -58,6 +64,8 @@ void check_names(const std::vector<std::string>& names, std::string_view source)
 //
 // Stored studies are read with this, and the ledger has a digest of the rows, so what it makes of a
 // text must never change. A user's file goes through plain_csv() first.
+//
+// It remembers its last large table, so a process that reads its study again does not parse that.
 ParameterTable parse_csv(std::string_view text, std::string_view source);
 
 }  // namespace quorra::study

@@ -73,15 +73,21 @@ double awake_share(const Study& study, const Layout& layout, const Field& field)
 // A rank parses them as it starts. The text is also in the ledger, and in its snapshots.
 double memory_of_tables(const Study& study) {
   constexpr double kCopiesOfText = 8;
-  constexpr double kBytesOfValue = 2 * sizeof(std::string);  // in a list that grew by doubling
-  constexpr double kBytesOfRow = 128, kParsedCopies = 2;
-  const std::string& text = study.table_text;
-  const double parsed = (kBytesOfRow + kBytesOfValue) * double(std::ranges::count(text, '\n')) +
-                        kBytesOfValue * double(std::ranges::count(text, ','));
+  // The checks of a separate table of weights make a string of each value, in several lists.
+  constexpr double kBytesOfCheckedValue = 8 * sizeof(std::string);
+  const auto text = double(study.table_text.view().size());
+  const ParameterTable& table = study.design.given;
+  const std::string_view weights = study.table_text.of_weights();
+  const double checked =
+      weights.empty()
+          ? 0
+          : double(std::ranges::count(weights, '\n') + std::ranges::count(weights, ',')) +
+                double(study.runs.count);
+  const double places = sizeof(uint32_t) * double(table.rows.size() * table.names.size());
   // Unless a column assigns them, each further scenario has every row again.
   const uint32_t again =
       study.design.scenario_column.empty() ? study.design.scenarios.count() - 1 : 0;
-  return (kCopiesOfText + again) * double(text.size()) + (kParsedCopies + again) * parsed;
+  return (kCopiesOfText + 2 * again) * text + 2 * places + kBytesOfCheckedValue * checked;
 }
 
 }  // namespace
@@ -381,7 +387,8 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
 
 void MemoryPlan::check(const Machine& machine, Share share, size_t stored_tables) const {
   const uint32_t primaries = primaries_among(share.all);
-  const double stored = std::min((stored_tables + 1.0) / (study_.table_text.size() + 1.0), 1.0);
+  const double stored =
+      std::min((stored_tables + 1.0) / (study_.table_text.view().size() + 1.0), 1.0);
   const double needed = to_start(primaries) - stored * tables_;
   if (needed * share.here > machine.memory) {
     const std::string spread =

@@ -30,10 +30,10 @@ TEST(Verdict, AStartWritesToTheLedgerOnlyIfItsFileAsksForSomethingNew) {
 }
 
 TEST(Verdict, AFirstDefinitionMustBeginWithTheLedgersRows) {
-  const protocol::Rows rows = rows_of({{"q"}, {{"1"}, {"2"}, {"3"}}}, 2);
-  EXPECT_NO_THROW(check_rows({{"q"}, {{"1"}, {"2"}, {"30"}}}, rows));
-  EXPECT_THROW(check_rows({{"q"}, {{"1"}, {"20"}}}, rows), UserError);
-  EXPECT_THROW(check_rows({{"q"}, {{"1"}}}, rows), UserError);
+  const protocol::Rows rows = rows_of(study::parse_csv("q\n1\n2\n3", "t.csv"), 2);
+  EXPECT_NO_THROW(check_rows(study::parse_csv("q\n1\n2\n30", "t.csv"), rows));
+  EXPECT_THROW(check_rows(study::parse_csv("q\n1\n20", "t.csv"), rows), UserError);
+  EXPECT_THROW(check_rows(study::parse_csv("q\n1", "t.csv"), rows), UserError);
   EXPECT_THROW(check_rows({}, rows), UserError);
 }
 

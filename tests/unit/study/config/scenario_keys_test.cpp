@@ -49,7 +49,7 @@ TEST(Scenarios, AColumnMayAssignThem) {
   const auto inputs = layout.spec_of(layout.fields[0]).inputs;
   ASSERT_EQ(inputs.size(), 1);
   for (uint32_t run = 0; run < 5; ++run)
-    EXPECT_NEAR(inputs[0](run) / 0x1p16, std::stod(table.rows[run].back()), 1e-4);
+    EXPECT_NEAR(inputs[0](run) / 0x1p16, std::stod(table.rows[run].back().data()), 1e-4);
 }
 
 TEST(Scenarios, TheRunsOfADrawAreLaunchedTogether) {

@@ -63,7 +63,7 @@ TEST(Design, ExtendingAStudyChangesNoRun) {
   for (const Sampling sampling : kSamplings) {
     ParameterTable extended = draw_parameters(unit_square(sampling), 100, 350);
     EXPECT_EQ(std::set(extended.rows.begin(), extended.rows.end()).size(), 350);
-    extended.rows.resize(130);
+    extended.rows = extended.rows.first(130);
     EXPECT_EQ(extended.rows, draw_parameters(unit_square(sampling), 100, 130).rows);
   }
 }
