@@ -24,6 +24,8 @@ module quorra
     generic :: send => send_64, send_32
     generic :: send_at => send_at_64, send_at_32
     procedure, private :: ends_at_step, ends_at_time
+    procedure, private :: footprint_64, footprint_32
+    generic :: declare_footprint => footprint_64, footprint_32
     generic :: ends_at => ends_at_step, ends_at_time
     procedure :: finish, abandon, detach, field_steps, field_cells, step_times, save, resume
   end type
@@ -72,6 +74,13 @@ module quorra
       character(kind=c_char), intent(in) :: place(*)
       integer(c_int64_t), intent(in) :: cell_ids(*)
       integer(c_size_t), value :: count, axes
+    end function
+    integer(c_int) function c_declare_footprint(handle, place, cells) &
+      bind(c, name="quorra_declare_footprint")
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: place(*)
+      integer(c_int64_t), value :: cells
     end function
     integer(c_int) function c_step_times(handle, field, times, count) &
       bind(c, name="quorra_step_times")
@@ -208,6 +217,26 @@ contains
     integer, intent(out), optional :: status
     real(c_double), intent(in), optional, target :: centres(..)
     call place_64(self, place, ids_32(cell_ids), status, centres)
+  end subroutine
+
+  ! Without `place`, it is the study's own.
+  subroutine footprint_64(self, cells, place, status)
+    class(quorra_run), intent(in) :: self
+    integer(c_int64_t), intent(in) :: cells
+    character(*), intent(in), optional :: place
+    integer, intent(out), optional :: status
+    character(:, c_char), allocatable :: name
+    name = "mesh"
+    if (present(place)) name = trim(place)
+    call settle(c_declare_footprint(self%handle, name//c_null_char, cells), status)
+  end subroutine
+
+  subroutine footprint_32(self, cells, place, status)
+    class(quorra_run), intent(in) :: self
+    integer(c_int32_t), intent(in) :: cells
+    character(*), intent(in), optional :: place
+    integer, intent(out), optional :: status
+    call footprint_64(self, int(cells, c_int64_t), place, status)
   end subroutine
 
   ! gfortran 12 gives an empty expression the size -1, and `select rank` then finds no rank.

@@ -110,8 +110,9 @@ typedef struct quorra_options {
 /* Collective. Begins an attempt, waiting for as long as the study asks new runs to wait.
  *
  * `cell_ids` gives the global id, from 0, of each value that this rank will send, in any order.
- * Over all ranks, every cell must appear exactly once. A negative id marks a ghost cell, whose
- * values are never looked at. `count` may be 0. Nothing that is passed need outlive the call.
+ * Over all ranks, every cell must appear exactly once; or at most once, if the fields say what
+ * holds `outside` a run's footprint. A negative id marks a ghost cell, whose values are never
+ * looked at. `count` may be 0. Nothing that is passed need outlive the call.
  * `options` may be NULL; so may `group`, for a run of one rank. On failure, *run is NULL. */
 QUORRA_API quorra_status quorra_attach(const quorra_options* options, const quorra_group* group,
                                        const int64_t* cell_ids, size_t count, quorra_run** run);
@@ -123,6 +124,14 @@ QUORRA_API quorra_status quorra_attach(const quorra_options* options, const quor
 QUORRA_API quorra_status quorra_attach_place(quorra_run* run, const char* place,
                                              const int64_t* cell_ids, size_t count,
                                              const double* centres, size_t axes);
+
+/* Collective. Says how many cells of a place the run has, over all ranks and without ghost cells.
+ * The run is refused if it has attached another number, so take `cells` from the solver's mesh, and
+ * not from the ids. NULL is the study's own place. Call it before sending or resuming.
+ * A run that leaves cells out must call it if any rank has none, or if its group is smaller than
+ * its MPI job. A run that reaches nothing declares 0. See docs/guide/fields.md. */
+QUORRA_API quorra_status quorra_declare_footprint(quorra_run* run, const char* place,
+                                                  int64_t cells);
 
 /* Collective. Copies one step of one field, ordered like its place's `cell_ids`, and returns
  * without waiting for any server (but see memory_bytes). Each field's steps go 0, 1, 2, ...; fields

@@ -54,6 +54,11 @@ class Run {
                               axes));
   }
 
+  // Collective. The run is refused unless its ranks have attached so many cells of that place.
+  void declare_footprint(int64_t cells, const std::string& place = "mesh") {
+    check(quorra_declare_footprint(run_.get(), place.c_str(), cells));
+  }
+
   // Collective. Copies one step of one field, ordered like the cell ids of its place.
   void send(const std::string& field, int64_t step, const double* values, size_t count) {
     check(quorra_send_f64(run_.get(), field.c_str(), step, values, count));

@@ -115,6 +115,10 @@ quorra_status quorra_attach_place(quorra_run* run, const char* place, const int6
   return answer(run, [&] { return run->attach_place(place, cell_ids, count, centres, axes); });
 }
 
+quorra_status quorra_declare_footprint(quorra_run* run, const char* place, int64_t cells) {
+  return answer(run, [&] { return run->declare_footprint(place, cells); });
+}
+
 quorra_status quorra_send_f64(quorra_run* run, const char* field, int64_t step,
                               const double* values, size_t count) {
   return send(run, field, {step}, values, count);

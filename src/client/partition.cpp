@@ -88,7 +88,7 @@ std::vector<Stretch> cut_into_stretches(const study::Place& place, const Blocks&
 }
 
 void check_cover(const study::Place& place, study::ShardRange block,
-                 std::span<const std::span<const Piece>> pieces_by_rank) {
+                 std::span<const std::span<const Piece>> pieces_by_rank, std::string_view advice) {
   if (covers_once(place.cells_in(block), pieces_by_rank)) return;
   enum : uint8_t { kUnclaimed, kClaimed, kDoubled };
   std::vector<uint8_t> claims(place.cells_in(block), kUnclaimed);
@@ -111,10 +111,31 @@ void check_cover(const study::Place& place, study::ShardRange block,
                     "these are ghost cells, give them negative ids",
                     claimants(offset, pieces_by_rank), first + offset, how_many(kDoubled)));
   }
-  throw UserError(fmt::format(
-      "cell {} is missing: no rank claims it. Each cell needs exactly one owner; there "
-      "is none for {}. Count ids from 0, and check `cells` in the study file",
-      first + (std::ranges::find(claims, kUnclaimed) - claims.begin()), how_many(kUnclaimed)));
+  throw UserError(
+      fmt::format("cell {} is missing: no rank claims it. Each cell needs exactly one owner; there "
+                  "is none for {}. Count ids from 0, and check `cells` in the study file{}",
+                  first + (std::ranges::find(claims, kUnclaimed) - claims.begin()),
+                  how_many(kUnclaimed), advice));
+}
+
+PresentCells::PresentCells(const study::Place& place, study::ShardRange block,
+                           std::span<const std::span<const Piece>> pieces_by_rank)
+    : positions_{0} {
+  std::vector<Piece> all;
+  for (const std::span<const Piece> pieces : pieces_by_rank)
+    all.insert(all.end(), pieces.begin(), pieces.end());
+  std::ranges::sort(all, {}, &Piece::offset);
+  uint32_t end = 0;
+  for (const Piece& piece : all) {
+    if (piece.offset < end) check_cover(place, block, pieces_by_rank, "");  // which names the ranks
+    if (piece.offset > end || pieces_.empty()) {
+      pieces_.push_back({piece.offset, 0});
+      positions_.push_back(count());
+    }
+    pieces_.back().count += piece.count;
+    positions_.back() += piece.count;
+    end = piece.offset + piece.count;
+  }
 }
 
 }  // namespace quorra::client

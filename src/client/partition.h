@@ -40,8 +40,33 @@ struct Stretch {
 std::vector<Stretch> cut_into_stretches(const study::Place& place, const Blocks& blocks, int rank,
                                         std::span<const int64_t> cell_ids);
 
-// Throws UserError unless the ranks' pieces hold each cell of `block` exactly once.
+// Throws UserError unless the ranks' pieces hold each cell of `block` exactly once. If some
+// are missing, its message ends with `advice`.
 void check_cover(const study::Place& place, study::ShardRange block,
-                 std::span<const std::span<const Piece>> pieces_by_rank);
+                 std::span<const std::span<const Piece>> pieces_by_rank, std::string_view advice);
+
+// The cells of a block that a run has attached. A sender keeps only their values, end to end.
+class PresentCells {
+ public:
+  // All of a block of so many.
+  explicit PresentCells(uint32_t cells = 0) : pieces_{{0, cells}}, positions_{0, cells} {}
+  // Throws UserError if the ranks' pieces hold a cell twice.
+  PresentCells(const study::Place& place, study::ShardRange block,
+               std::span<const std::span<const Piece>> pieces_by_rank);
+
+  // They ascend, and do not touch.
+  std::span<const Piece> pieces() const { return pieces_; }
+  uint32_t count() const { return positions_.back(); }
+  // How many of them come before this one.
+  uint32_t position_of(uint32_t offset) const {
+    if (pieces_.size() == 1) return offset - pieces_[0].offset;
+    const auto piece = std::ranges::upper_bound(pieces_, offset, {}, &Piece::offset) - 1;
+    return positions_[piece - pieces_.begin()] + (offset - piece->offset);
+  }
+
+ private:
+  std::vector<Piece> pieces_;
+  std::vector<uint32_t> positions_;  // of each piece, and the end of the last
+};
 
 }  // namespace quorra::client

@@ -1,6 +1,10 @@
 #include "client/shuffle.h"
 
+#include <fmt/core.h>
+
 #include <utility>
+
+#include "study/footprint.h"
 
 namespace quorra::client {
 namespace {
@@ -22,6 +26,13 @@ Extents in_bytes(Extents extents, size_t item_bytes, int self) {
   return extents;
 }
 
+// For a run that has left cells out, perhaps on purpose.
+std::string advice_on_outside(const study::Layout& layout, uint32_t place) {
+  if (!study::first_sent_on(layout, place, true)) return "";
+  return fmt::format(". A run may leave cells out only if \"{}\" has `outside` too",
+                     study::first_sent_on(layout, place, false)->name);
+}
+
 }  // namespace
 
 Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place,
@@ -34,6 +45,7 @@ Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place
       out_extents_(group.size()),
       in_extents_(group.size()) {
   const int self = group.rank();
+  const bool takes_footprints = study::takes_footprints(layout, place);
   Extents piece_extents(group.size());
   std::vector<Piece> mine;
   const std::optional<Failure> failure = failure_of([&] {
@@ -52,12 +64,22 @@ Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place
                                           : std::span<const Piece>());
     }
     pieces_by_rank[self] = own;
-    check_cover(place_, blocks.of(self), pieces_by_rank);
+    if (takes_footprints) {
+      present_ = PresentCells(place_, blocks.of(self), pieces_by_rank);
+    } else {
+      check_cover(place_, blocks.of(self), pieces_by_rank, advice_on_outside(layout, place));
+      present_ = PresentCells(place_.cells_in(blocks.of(self)));
+    }
     plan_incoming(pieces_by_rank);
     if (own_.scattered() + outgoing_.scattered() > value_count_ / 2) {
       converted_ = Buffer::allocate(value_count_ * layout.widest_value_bytes());
     }
   }));
+  footprint_.cells = place_.cells;
+  if (!takes_footprints) return;
+  uint64_t own_cells = 0;
+  for (const Stretch& stretch : stretches_) own_cells += stretch.piece.count;
+  footprint_ = agree_on_footprint(group, place_, own_cells);
 }
 
 // Returns this rank's pieces, grouped by sender as `piece_extents` says.
@@ -108,7 +130,7 @@ void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_ra
     const std::span<const Piece> pieces = pieces_by_rank[rank];
     if (rank != self && pieces.size() > 1) in_place_ = false;
     for (const Piece& piece : pieces) in_extents_[rank].size += piece.count;
-    if (!pieces.empty()) in_extents_[rank].offset = pieces.front().offset;
+    if (!pieces.empty()) in_extents_[rank].offset = present_.position_of(pieces.front().offset);
   }
   if (!in_place_) {
     in_ = Buffer::allocate(line_up(in_extents_) * layout_.widest_value_bytes());
@@ -116,7 +138,8 @@ void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_ra
     uint32_t from = 0;
     for (const std::span<const Piece> pieces : pieces_by_rank) {
       for (const Piece& piece : pieces) {
-        incoming_.add(std::exchange(from, from + piece.count), piece.offset, piece.count);
+        incoming_.add(std::exchange(from, from + piece.count), present_.position_of(piece.offset),
+                      piece.count);
       }
     }
     incoming_.finish();
@@ -126,7 +149,7 @@ void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_ra
   uint32_t filled = 0;
   for (const auto& [index, sender, piece] : stretches_) {
     if (sender != self) continue;
-    own_.add(index, in_place_ ? piece.offset : filled, piece.count);
+    own_.add(index, in_place_ ? present_.position_of(piece.offset) : filled, piece.count);
     filled += piece.count;
   }
   own_.finish();

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "client/copy_plan.h"
-#include "client/partition.h"
-#include "client/solver_group.h"
+#include "client/footprint.h"
 
 namespace quorra::client {
 
@@ -17,14 +16,18 @@ T* values_in(const Buffer& buffer) {
 // Values are converted first, so that doubles bound for a float32 field cross at half the size.
 // There is no exchange if every rank holds its own block. If what each other rank sends is in one
 // piece, every value goes straight to its place in the block; otherwise by way of a buffer.
+//
+// If the run has only a footprint, a block holds just the cells of present(), end to end. A rank's
+// values then end with one more than it has ids, which is that of all the other cells.
 class Shuffle {
  public:
   struct BadValue {
-    uint64_t cell;
+    std::optional<uint64_t> cell;  // none if it is that of the cells outside the footprint
     double value;
   };
 
-  // Collective. Throws SharedFailure unless each cell has exactly one owner.
+  // Collective. Throws SharedFailure unless each cell has exactly one owner, or at most one if
+  // the place takes footprints.
   // `group`, `layout` and `blocks` must outlive this object.
   Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place, const Blocks& blocks,
           std::span<const int64_t> cell_ids);
@@ -41,6 +44,11 @@ class Shuffle {
     } else if (!own_.apply(values, own, stores) || !outgoing_.apply(values, values_in<To>(out_))) {
       return find_bad<To>(values);
     }
+    if (has_outside()) {
+      To outside = 0;
+      if (!convert(values + value_count_, &outside, 1)) return find_bad<To>(values);
+      outside_ = outside;
+    }
     rounded_ = arithmetic.has_rounded();
     return std::nullopt;
   }
@@ -49,7 +57,8 @@ class Shuffle {
   template <class From>
   std::optional<BadValue> check(const From* values) const {
     const DefaultArithmetic arithmetic;
-    return all_finite(values, value_count_) ? std::nullopt : find_bad<double>(values);
+    return all_finite(values, value_count_ + has_outside()) ? std::nullopt
+                                                            : find_bad<double>(values);
   }
 
   // Ghost cells are left out, since a solver need not set them.
@@ -63,7 +72,15 @@ class Shuffle {
 
   // How many values this rank has, and how many its block has.
   size_t value_count() const { return value_count_; }
-  size_t block_cells() const { return place_.cells_in(blocks_.of(group_.rank())); }
+  size_t block_cells() const { return present_.count(); }
+
+  const Footprint& footprint() const { return footprint_; }
+  bool has_outside() const { return footprint_.cells_outside > 0; }
+  std::span<const Piece> present() const { return present_.pieces(); }
+  // What the last pack() made of the value for the cells outside.
+  double outside() const { return outside_; }
+  // The solver has shown that no cell is missing by mistake.
+  void trust_footprint() { footprint_.doubt.clear(); }
 
   // Whether the last pack() changed a value, which may have been a ghost cell's.
   bool rounded() const { return rounded_; }
@@ -98,6 +115,7 @@ class Shuffle {
                         values[index + i]};
       }
     }
+    if (has_outside() && !fits<To>(values[value_count_])) return BadValue{{}, values[value_count_]};
     return std::nullopt;
   }
 
@@ -112,6 +130,9 @@ class Shuffle {
   const Blocks& blocks_;
   const size_t value_count_;
   std::vector<Stretch> stretches_;
+  PresentCells present_;
+  Footprint footprint_;
+  double outside_ = 0;
   CopyPlan own_;                      // from the solver's values to the block, or to in_
   CopyPlan outgoing_;                 // from the solver's values to out_
   CopyPlan incoming_;                 // from in_ to the block

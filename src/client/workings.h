@@ -17,6 +17,9 @@ namespace quorra::client {
 // depends only on the order of the sends, which the ranks have agreed on, and never on the values.
 // So all ranks make the same calls to the Outlet. Every method that is not const is collective, but
 // restore(), and throws SharedFailure.
+//
+// If the run leaves out some of a place's cells, all values on that place end with one more, on
+// every rank. It stands for each cell outside the footprint, and is worked on like any other.
 class Workings {
  public:
   // These are collective too, but for `directory`.
@@ -32,7 +35,7 @@ class Workings {
   Workings(const study::Layout& layout, SolverGroup& group, uint64_t memory_bytes, Outlet outlet);
 
   // Call it before any take() on that place, with ids that have been checked.
-  void attach_place(uint32_t place, std::span<const int64_t> cell_ids);
+  void attach_place(uint32_t place, std::span<const int64_t> cell_ids, uint64_t cells_outside);
   // Takes a solver's send, which has been checked and passed on.
   void take(Send send, study::CellValues values);
   // The solver has said that the run is over. Afterwards, every slab has been kept.
@@ -88,7 +91,9 @@ class Workings {
     uint64_t needed(bool is_timed) const;
   };
   struct Cells {
-    size_t count = 0;
+    size_t count = 0;      // of this rank's values
+    uint64_t in_run = 0;   // over all ranks
+    uint64_t outside = 0;  // the place's other cells
     std::map<std::string, std::vector<double>> measures;
     std::vector<size_t> ghosts;  // ascending
   };
@@ -98,6 +103,7 @@ class Workings {
   void hold(Node& node, Sample sample);
   void release(Node& node, uint64_t needed);
   void advance(Node& node);
+  void check_is_even_outside(const Node& node) const;
   void compute(Node& node, When when);
   double sum(const Node& node);
   void keep_steps_up_to(Node& node, Sample sample);

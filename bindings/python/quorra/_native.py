@@ -68,6 +68,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
         c_int,
         [c_void_p, c_char_p, c_void_p, c_size_t, c_void_p, c_size_t],
     ),
+    "declare_footprint": (c_int, [c_void_p, c_char_p, c_int64]),
     "declare_order": (c_int, [c_void_p, c_char_p, c_char_p]),
     "send_f32": _SEND,
     "send_f64": _SEND,

@@ -144,6 +144,16 @@ class Run:
         )
         self._give_ids(place, cell_ids, centres, call)
 
+    def declare_footprint(self, cells: int, place: str = "mesh") -> None:
+        """Refuses the run unless its ranks have attached so many cells. Collective, before sending.
+
+        A run that leaves cells out must call it if any rank has none, or if `comm` is smaller than
+        its MPI job. A run that reaches nothing declares 0.
+        """
+        count = max(-1, min(operator.index(cells), 2**63 - 1))  # ctypes would wrap it
+        name = place.replace("\0", "\\0").encode()
+        self._call(self._library.quorra_declare_footprint, self._live_handle(), name, count)
+
     def _declare_order(self, what: str, order: str) -> None:
         declare = self._library.quorra_declare_order
         self._call(declare, self._live_handle(), what.encode(), order.encode())
@@ -399,7 +409,8 @@ def attach(
 
     Args:
         cell_ids: the global id of each value that this rank will send, in any order. Over all
-            ranks, each cell appears exactly once. A negative id marks a ghost cell, to be ignored.
+            ranks, each cell appears exactly once; or at most once, if the fields have `outside`.
+            A negative id marks a ghost cell, to be ignored.
         dir: the study's directory; by default $QUORRA_DIR.
         run: the run's id; by default $QUORRA_RUN.
         centres: a row of one to three coordinates for each id. If they are given, the attempt is

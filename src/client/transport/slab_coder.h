@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/transport/retention.h"
 #include "protocol/wire/parts.h"
 
@@ -15,6 +17,14 @@ class SlabCoder {
 
   // `values` are finite, and in the field's precision. They are not needed afterwards.
   SlabValues code(SlabIndex slab, ByteView values);
+
+  // As PartEncoder::encode takes them. The shard's other cells are dry.
+  struct Cells {
+    std::span<const estimator::binned::CellSpan> present;
+    const std::byte* values;
+  };
+  // Calls `next_shard` for each shard that has cells, in order, with the number of those.
+  SlabValues code(SlabIndex slab, const std::function<Cells(uint32_t cells)>& next_shard);
 
  private:
   const study::Layout& layout_;

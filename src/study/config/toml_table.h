@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <chrono>
+#include <cmath>
 #include <initializer_list>
 #include <set>
 #include <string>
@@ -21,6 +22,7 @@ class TomlTable {
   bool is_table(const std::string& key) const { return table_[key].is_table(); }
   bool is_list(const std::string& key) const { return table_[key].is_array(); }
   bool is_text(const std::string& key) const { return table_[key].is_string(); }
+  bool is_nan(const std::string& key) { return has(key) && std::isnan(table_[key].value_or(0.0)); }
   std::vector<std::string> keys();  // sorted
   std::vector<std::string> keys_as_written();
   // A number, a text, true or false, as a solver would be given it. The key must be there.

@@ -26,6 +26,7 @@ enum class Tag : uint16_t {
   kGaugePoints = 5,
   kDryEnds = 6,
   kFieldError = 7,  // one for each field that has an error in its own units
+  kOutside = 8,     // one for each source that says what holds outside a run's footprint
 };
 
 struct TaggedRecord {
@@ -63,6 +64,10 @@ Bytes records_of(const Identity& identity) {
     if (const auto& error = layout.fields[index].error)
       put(Tag::kFieldError, Indexed<estimator::ErrorInUnits>{index, *error});
   }
+  for (uint32_t index = 0; index < layout.sources.size(); ++index) {
+    if (const auto& outside = layout.sources[index].outside)
+      put(Tag::kOutside, Indexed<double>{index, *outside});
+  }
   return bytes;
 }
 
@@ -93,6 +98,11 @@ bool read_record(const TaggedRecord& record, Identity& identity) {
     case Tag::kFieldError: {
       const auto error = decode<Indexed<estimator::ErrorInUnits>>(bytes);
       error.among(layout.fields).error = error.value;
+      return true;
+    }
+    case Tag::kOutside: {
+      const auto outside = decode<Indexed<double>>(bytes);
+      outside.among(layout.sources).outside = outside.value;
       return true;
     }
   }

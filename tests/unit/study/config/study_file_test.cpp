@@ -92,6 +92,9 @@ TEST(StudyFile, MistakesInFieldsAndPlacesAreExplained) {
   };
   EXPECT_THAT(with("fields.a = {keep = false}"), IsRefusedWith("fields.a is not kept"));
   EXPECT_THAT(with("fields.a = {fill_value = -1}"), IsRefusedWith("needs `missing`"));
+  EXPECT_THAT(with("fields.a = {outside = nan}"), IsRefusedWith("needs `missing`"));
+  EXPECT_THAT(with("fields.a = {outside = inf}"), IsRefusedWith("a finite number"));
+  EXPECT_THAT(with("fields.a = {expression = 'depth', outside = 0}"), IsRefusedWith("outside"));
   EXPECT_THAT(with("fields.a = {place = 'wall'}"), IsRefusedWith("fields.a.place cannot be"));
   EXPECT_THAT(with("fields.a = {derive = 'peak'}"), IsRefusedWith("needs `from`"));
   EXPECT_THAT(with("fields.a = {derive = 'peak', from = 'a'}"), IsRefusedWith("from cannot be"));

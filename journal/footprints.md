@@ -1,0 +1,43 @@
+# Footprints
+
+**The problem.** In a national flood study, an event reaches about 1% of the domain, and every run had to name and send every cell. With 32 million cells, a run whose wet values
+took 0.13 MB needed 282 MB in the solver, mostly for its ids.
+
+## What `outside` means
+
+A run counts exactly as if it had sent the `outside` value in every cell that it did not attach. That one rule settles dry marks, derived fields, totals, weights and kept values,
+and it gives the test its oracle: a second study, without the key, is sent the whole runs, and must have the same maps.
+
+| Design | Verdict |
+|---|---|
+| Pad the ids and the values to the whole place | Right, but the solver still pays for the domain. Not built. |
+| Work out each field's outside value when the study file is read | It depends on the run. `time_above` outside is the run's length, and `after_end` changes the value part of the way through. Not built. |
+| Give each rank one more value, which stands for all the cells outside | Built. Expressions, interpolation, derived fields and saves treat it as a cell, and did not change. A total multiplies it by the number of cells outside. |
+
+One value cannot stand for cells that differ in `cell_area` or `cell_x`. Yet the commonest totals use those, as in `where(depth > 0.1, cell_area, 0)`.
+To try a few areas would miss a test such as `abs(cell_x - 500) < 10`, and to try every cell would walk the domain. So `Formula::may_vary_with` follows the program,
+and finds where the other operand settles the result: a factor of 0, a condition that is known, or dry ground. If it cannot show that, the run is refused.
+
+## The servers know nothing of it
+
+An untouched shard is still sent a part of each slab, so the commit protocol is unchanged. The other choice was to tell the leader which shards a run touches. That would save a few bytes for each shard,
+but a shard's silence would then have two meanings, and takeovers and handoffs would have to carry the list.
+
+A sender shuffles only the present cells of its block. A binned field whose `outside` is its dry value gives just those to the encoder. Any other field is filled one shard at a time,
+and all untouched shards share one sparse part. Such a part still takes five bytes for each 64 cells, so only binned fields follow the footprint entirely.
+
+## A short footprint must not pass for dry ground
+
+The check that every cell has one owner used to catch a rank without ids, a wrong communicator and a list that was cut short. Nothing inside a footprint can replace it.
+
+| Design | Verdict |
+|---|---|
+| Always require the footprint's size | A serial solver would pass the length of its ids, which proves nothing, and all would learn to do so. |
+| A special id for "this rank has nothing" | It needs no new call, but says nothing of a wrong communicator. |
+| Refuse on a sign of trouble, unless the size is declared | Built. The signs are a rank without cells, and a group that is smaller than its job. A declared size is always checked. |
+
+The size is a call, and not an option of attach, since further places need it too and have no options. So the refusal comes at the first send.
+A continued job with another footprint needed nothing new, because a save has always held a digest of each rank's ids.
+
+A mesh's fingerprint is a sum over all its cells, so a footprint's centres cannot be compared with it. The study's directory therefore keeps the coordinates of such a place's cells,
+as it does for an expression that uses `cell_x`. For a grid that is one row and one column. For a mesh in a file, a run that gives centres reads one whole coordinate at a time.
