@@ -13,6 +13,7 @@
 #include "study/config/expression.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
+#include "study/footprint.h"
 #include "study/mesh/globe.h"
 #include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
@@ -51,7 +52,7 @@ Seconds usual_start_timeout(const study::Study& study) {
   return std::max(kLeastStartTimeout, (steps + 2.0) * Seconds(study.runs.step_timeout));
 }
 
-nlohmann::json describe_source(size_t index, const study::Study& study,
+nlohmann::json describe_source(size_t index, const study::Study& study, const study::Layout& layout,
                                const FeedOptions& options) {
   const study::Source& source = study.sources[index];
   const study::PlaceSpec& place = study.places[source.place];
@@ -68,6 +69,11 @@ nlohmann::json describe_source(size_t index, const study::Study& study,
   if (source.fill_value) field["fill_value"] = *source.fill_value;
   if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
   if (place.mesh && place.mesh->is_grid()) field["grid"] = place.mesh->value_shape();
+  field["takes_footprints"] = study::takes_footprints(layout, source.place);
+  for (size_t axis = 0; place.mesh && axis < place.mesh->shape.size(); ++axis) {
+    field["first_centre"].push_back(place.mesh->centre(0, axis));
+    field["spacing"].push_back(place.mesh->spacing[axis]);
+  }
   if (const std::optional<study::TimeSpec>& time = study.source_times.of_sources[index]) {
     field["time"] = {{"start", time->start},
                      {"step", time->step},
@@ -206,7 +212,8 @@ int feed(const std::string& path, const FeedOptions& options) {
   job["close_timeout"] = std::min<Seconds>(kMostTimeToClose, study.runs.step_timeout).count();
   for (size_t index = 0; index < study.sources.size(); ++index) {
     if (study.sources[index].is_sent())
-      job["fields"][study.sources[index].name] = describe_source(index, study, options);
+      job["fields"][study.sources[index].name] =
+          describe_source(index, study, directory.layout(), options);
   }
   // A raster of another size still follows the mesh's order, which no fingerprint can then tell.
   // Nor can a fingerprint tell that two longitudes are a whole turn apart.

@@ -17,7 +17,7 @@ from quorra.feed.decoding import Surroundings, Variable, group_attributes_of_hdf
 from quorra.feed.grid import Coordinate, Dimension, Grid, are_indices
 from quorra.feed.hdf5_sources import is_hdf5
 from quorra.feed.meshes import Mesh, Sought, mesh_of_grid
-from quorra.feed.output import Output, Step, Wanted, When, from_here
+from quorra.feed.output import Output, Step, Wanted, When, from_here, no_cells_in
 from quorra.feed.timeline import times_of
 
 HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
@@ -47,6 +47,17 @@ def _landmarks(places: Places, marks: list[Coordinate], grid: Grid, cells: int) 
     for one in (it for it in marks if not grid.is_centre(it)):
         columns.setdefault(f"'{one.name}'", []).append(grid.column(one)[:cells])
     return {name: np.hstack(some) for name, some in columns.items()}
+
+
+def _as_far_as_it_reaches(wanted: Wanted, dimensions: list[Dimension], ids: Any) -> Wanted:
+    """What to look for in a file that has only a footprint: some `ids`, or a window of the grid."""
+    if ids is not None:
+        return wanted._replace(cells=ids.size, grid=(), in_degrees=None, misfit=lambda centres: "")
+    sizes = {one.role: one.size for one in dimensions}
+    window = tuple(sizes.get(role, 0) for role in "xyz"[: len(wanted.grid)])
+    if wanted.may_be_partial and window and 0 < math.prod(window) < wanted.cells:
+        return wanted._replace(cells=math.prod(window), grid=window, misfit=lambda centres: "")
+    return wanted
 
 
 def reader_by_content(path: Path) -> type[Hdf5 | Netcdf] | None:
@@ -84,8 +95,9 @@ class _ArrayFile(Output):
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         if not (array := self._find(wanted.name)):
             raise self.lacks(wanted, self._names())
-        self._check_ids(array)
+        ids = self._ids_of_footprint(array, wanted)
         around, dimensions = self._surroundings(array), self._dimensions(array)
+        wanted = _as_far_as_it_reaches(wanted, dimensions, ids)
         if not array.fills():  # the file may give one for all its arrays
             array = array._replace(attributes=around.fills() | array.attributes)
         cells = wanted.cells
@@ -110,6 +122,8 @@ class _ArrayFile(Output):
                 facts: Any = {"directions": grid.directions(), "placed_by": placed_by}
                 facts |= {"is_turned": not grid.is_in_order(), "hints": hints}
                 facts["landmarks"] = functools.partial(_landmarks, places, marks, grid, cells)
+                if ids is not None:
+                    facts["ids"] = self._turned_ids(ids, sizes, grid)
                 blank = Step(np.empty(0), centres, corners=places.corners, **facts)
             index = ... if axis is None else (*[slice(None)] * axis, step)
             values = grid.turn(array.read(index, wanted.fill_value))[:cells]
@@ -236,13 +250,24 @@ class _ArrayFile(Output):
                 return axis
         raise self.misfit(wanted, tuple(one.size for one in dimensions))
 
-    def _check_ids(self, array: Variable) -> None:
+    def _turned_ids(self, ids: Any, sizes: list[Dimension], grid: Grid) -> Any:
+        if [size for size in ids.shape if size > 1] != [one.size for one in sizes]:
+            raise BadInput(f"the ids '{self.ids}' in {self.path} have not the shape of a step.")
+        return grid.turn(ids).ravel()
+
+    def _ids_of_footprint(self, array: Variable, wanted: Wanted) -> Any:
+        """None if it has no ids, or those of all the cells, in order."""
         if self.ids and (found := self._find(self.ids, array)):
+            if wanted.may_be_partial and found.size < wanted.cells:
+                if not found.size:
+                    raise no_cells_in(self.path)
+                return found.read()
             if not np.array_equal(ids := found.read().ravel(), np.arange(len(ids))):
                 raise BadInput(
                     f"the ids '{self.ids}' in {self.path} are not in order, and --ids sorts only "
                     "VTK and XDMF.\n  Write its arrays in the order of their ids."
                 )
+        return None
 
 
 class Hdf5(_ArrayFile):

@@ -19,6 +19,13 @@ def from_here(path: Path) -> Path:
     return "/proc/self/cwd" / path
 
 
+def no_cells_in(path: Path) -> BadInput:
+    return BadInput(
+        f"{path} has no cells, as if the solver had failed.\n  If the run reaches nothing, let it "
+        "write one dry cell."
+    )
+
+
 class Wanted(NamedTuple):
     """An array, with a value or a vector for each of `cells` cells or nodes."""
 
@@ -31,6 +38,7 @@ class Wanted(NamedTuple):
     any_mesh: bool = False
     misfit: Callable[[Any], str] = lambda centres: ""  # why they are not those of that mesh
     positions: Any = None  # with `any_mesh`, the x, y and z of each id in the place's mesh.file
+    may_be_partial: bool = False  # a step with ids, or a window of `grid`, may have fewer cells
 
 
 class When(NamedTuple):
@@ -63,6 +71,7 @@ class Step(NamedTuple):
     hints: tuple[str, ...] = ()  # units that it has if it measures what one of them does
     is_classes: bool = False  # the values are their numbers
     row: str = ""  # its name, if the array's rows are different quantities, and not steps
+    ids: Any = None  # of the rows, if they are only some of the study's cells and the file says
 
 
 class Part(NamedTuple):
@@ -109,7 +118,10 @@ class Output:
     def rows_by_id(self, ids: Any, wanted: Wanted, values: Any) -> Any:
         """Picks a row of `values` for each id in turn. Rows that share an id must agree."""
         distinct, rows, inverse = np.unique(ids, return_index=True, return_inverse=True)
-        if len(ids) != len(values) or not np.array_equal(distinct, np.arange(len(distinct))):
+        is_partial = wanted.may_be_partial and len(distinct) < wanted.cells
+        if len(ids) != len(values) or not (
+            is_partial or np.array_equal(distinct, np.arange(len(distinct)))
+        ):
             raise BadInput(f"the ids '{self.ids}' in {self.path} do not count up from 0.")
         if len(rows) == len(ids):
             return rows

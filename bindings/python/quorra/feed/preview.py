@@ -75,7 +75,6 @@ class Preview(Sender):
 
     def begin(self, sources: list[Source]) -> None:
         self._rows = {source: [] for source in sources}
-        self._cells = {source: Cells(np.arange(source.cells)) for source in sources}
 
     def _steps_in(self, source: Source, output: Output) -> Iterator[Any]:
         return source.steps_in(_Watched(output, self._rows[source]))
@@ -106,6 +105,8 @@ class Preview(Sender):
     def _measure(self, source: Source, row: _Row, values: Any) -> None:
         """Raises BadInput for what the solver's library would refuse."""
         field, what = self._job["fields"][source.field], f"step {row.step} of '{source.field}'"
+        if source not in self._cells:
+            self._cells[source] = Cells(source.ids())
         try:
             plain = self._cells[source].values(values, field["takes_nan"]).ravel()
         except ValueError as mistake:
@@ -120,8 +121,8 @@ class Preview(Sender):
         if is_bad.any():
             cell = is_bad.argmax()
             raise BadInput(
-                f"{what} is {plain[cell]:g} at cell {cell}.\n  Values must be finite, in the "
-                "field's precision. If NaN means dry, give the field missing = 0."
+                f"{what} is {plain[cell]:g} at cell {source.ids()[cell]}.\n  Values must be "
+                "finite, in the field's precision. If NaN means dry, give the field missing = 0."
             )
 
     def _report(self, *verdict: str) -> None:

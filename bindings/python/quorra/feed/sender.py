@@ -40,6 +40,7 @@ class Sender:
         self._job = job
         self._places: set[str] = set()
         self._placed: dict[str, Source] = {}  # for each place, the first source that had centres
+        self._footprints: dict[str, Source] = {}  # for each place, the first source that was sent
         self._sent = dict.fromkeys(job["fields"], 0)  # or held back
         self._held: list[tuple[Source, float, Any]] = []
         self._held_bytes = 0
@@ -78,6 +79,8 @@ class Sender:
                 f"{source.files} holds more than the {source.steps} steps of '{source.field}'.\n"
                 "  Correct the study's steps, or choose some: @1: leaves out the first."
             )
+        if self._sent[source.field] == 0:
+            self._check_footprint(source)
         if self._sent[source.field] == 0 and source.centres is not None:
             self._check_mesh(source)
         step = self._sent[source.field] if source.time is None else source.time
@@ -110,22 +113,42 @@ class Sender:
         return source.place == self._job["own_place"]["name"]
 
     def _attach(self, source: Source) -> None:
-        is_own = self.is_on_own_place(source)
+        own_place = self._job["own_place"]
         if not self.run:
-            ids = np.arange(self._job["own_place"]["cells"])
-            centres = source.centres_to_attach() if is_own else None
+            own = self._footprints.get(own_place["name"])
+            ids = own.ids() if own else np.arange(own_place["cells"])
+            is_placed = own and (own is source or own.footprint.ids is not None)
+            centres = own.centres_to_attach() if own and is_placed else None
             self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres)
-        if not is_own:
-            self.run.attach_place(source.place, np.arange(source.cells), source.centres_to_attach())
+        if not self.is_on_own_place(source):
+            self.run.attach_place(source.place, source.ids(), source.centres_to_attach())
+        if source.footprint.ids is not None:  # the feed has read the whole run's files
+            self.run.declare_footprint(len(source.footprint.ids), source.place)
         self._places.add(source.place)
+
+    def _check_footprint(self, source: Source) -> None:
+        is_late = self.has_attached() and source.place not in self._footprints
+        if is_late and self.is_on_own_place(source) and source.footprint.ids is not None:
+            raise BadInput(
+                f"{source.files} has a footprint, but came after the files of another place.\n  "
+                "Let the solver write its first step before those."
+            )
+        first = self._footprints.setdefault(source.place, source)
+        if not np.array_equal(first.footprint.ids, source.footprint.ids):
+            raise BadInput(
+                f"{first.files} and {source.files} have different cells, or another order.\n  "
+                "A run has one footprint on each place. Write the same cells for every field."
+            )
 
     def _check_mesh(self, source: Source) -> None:
         """Attaching checks only the centres of the first field on each place, if that has any."""
-        if misfit := source.misfit(source.centres):
+        if source.footprint.ids is None and (misfit := source.misfit(source.centres)):
             raise BadInput(
                 f"the run was refused: in {source.files}, {misfit}.\n  If its cells are in the "
                 "study's order all the same, add --any-mesh."
             )
+        if source.centres_to_attach() is None:
+            return
         first = self._placed.setdefault(source.place, source)
         if are_ordered_unlike(first.centres_to_attach(), source.centres_to_attach()):
             raise BadInput(

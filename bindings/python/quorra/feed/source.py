@@ -19,6 +19,7 @@ from quorra.feed.agreement import (
     distance_moved,
     is_renumbered,
 )
+from quorra.feed.footprints import Footprint
 from quorra.feed.names import is_time
 from quorra.feed.order import check_none_is_missing
 from quorra.feed.output import Output, Step, Wanted, When
@@ -42,6 +43,7 @@ class Source:
     Attributes:
         centres: those of the first step that it has given, if its files say and they matter.
         misfit: says why some centres are not those of the study's mesh, if they are not.
+        footprint: which cells its steps have.
         directions: those of the last, if it is a raster.
         time: that of the last, in the study's units, if it is sent by time.
         taken: the files from which it has given a step, in order.
@@ -92,7 +94,10 @@ class Source:
             longitudes = globe.Longitudes(table, self.misfit)
             self.misfit, self._as_studys = longitudes.misfit, longitudes.as_studys
         checks = any_mesh, self.misfit, field.get("positions")
-        self._wanted = [Wanted(name, self.cells, vector, *facts, *checks) for name in self.arrays]
+        self.footprint = Footprint(self.field, field)
+        wanted = Wanted("", self.cells, vector, *facts, *checks)
+        wanted = wanted._replace(may_be_partial=field.get("takes_footprints", False))
+        self._wanted = [wanted._replace(name=name) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
         self._times = Times(self.files, self.field, self.steps, field.get("time"))
@@ -141,7 +146,13 @@ class Source:
 
     def centres_to_attach(self) -> Any:
         """With their longitudes as the study's mesh has them."""
+        if self.footprint.ids is not None:  # which only the study's mesh can check
+            return None if self._wanted[0].in_degrees is None else self.centres
         return None if self.centres is None else self._as_studys(self.centres)
+
+    def ids(self) -> Any:
+        """Those of the values that it has given."""
+        return np.arange(self.cells) if self.footprint.ids is None else self.footprint.ids
 
     def check_times(self) -> None:
         """Call once all its steps have been given."""
@@ -182,7 +193,10 @@ class Source:
             return "not checked: the file does not say where they are"
         if self.centres is None:
             return f"checked only for their directions, by {step.placed_by}{ways}"
+        if self.centres_to_attach() is None:
+            return "not checked: they are a footprint, and the study has no mesh"
         others = "other runs" if self._wanted[0].in_degrees is None else "the study's mesh"
+        others += " when the run attaches" * (self.footprint.ids is not None)
         others += " at the first step only, by --moving-mesh" * self._may_move
         return f"placed by {step.placed_by}{ways}; compared with {others}"
 
@@ -196,6 +210,10 @@ class Source:
 
     def _check(self, output: Output, when: When, arrays: tuple[Step, ...]) -> None:
         """Every array of every step that is sent passes through here, whatever the options."""
+        for one in arrays if self._wanted[0].may_be_partial else ():
+            self.footprint.check(output.path, one)
+        if self.footprint.ids is not None:
+            self._findings["footprint"] = f"{len(self.footprint.ids)} of the {self.cells} cells"
         self._times.add(when, [one.when for one in arrays])
         if self.by_time:
             self.time = self._times.as_studys(when, self._any_times)
@@ -283,7 +301,7 @@ class Source:
     def _combined(self, arrays: tuple[Step, ...]) -> Any:
         values = arrays[0].values
         if self._norm or self._formula:
-            parts = np.ma.vstack([one.values.reshape(self.cells, -1).T for one in arrays])
+            parts = np.ma.vstack([one.values.reshape(len(values), -1).T for one in arrays])
             missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
             known = np.where(missing, 0, parts.data)
             if self._formula:

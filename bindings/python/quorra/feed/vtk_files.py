@@ -268,14 +268,34 @@ class Vtk(Output):
                     values = values.copy()
                     values[is_it] = float(word)
             shape = values.shape
-            if len(values) == wanted.cells and values.ndim == 1 + wanted.vector:
+            is_placed = self.ids or (wanted.grid and hasattr(self._data, "GetExtent"))
+            is_partial = wanted.may_be_partial and is_placed and len(values) < wanted.cells
+            if (is_partial or len(values) == wanted.cells) and values.ndim == 1 + wanted.vector:
                 step = Step(values, lambda: self._centres(place)[rows], When(self._time()))
-                return iter([step._replace(corners=self._corners)])
+                ids = self._ids_of_footprint(place, wanted) if is_partial else None
+                return iter([step._replace(corners=self._corners, ids=ids)])
         if shape:
             raise self.misfit(wanted, shape)
         tables = map(self._data.GetAttributes, (_CELLS, _POINTS))
         names = (one.GetArrayName(i) for one in tables for i in range(one.GetNumberOfArrays()))
         raise self.lacks(wanted, names)
+
+    def _ids_of_footprint(self, place: int, wanted: Wanted) -> Any:
+        """None for a window. Raises BadInput if some of a parallel run's cells may be lost."""
+        ghosts = _array(self._data, place, GHOSTS)
+        if self.path.suffix.lower() in PIECED_SUFFIXES:
+            for file, arrays in self._arrays.items():
+                if file != self.path and not any(one.rows for one in arrays):
+                    raise BadInput(
+                        f"{file} has no cells, so cells that its rank has lost would pass for dry "
+                        "ground.\n  If it has none to write, leave it out, or give it one dry cell."
+                    )
+        elif ghosts is not None and (ghosts & _DUPLICATE).any():
+            raise BadInput(
+                f"{self.path} has only some cells, and a halo, so it is one rank's piece of the "
+                "run.\n  Name the file that lists all the pieces, such as the .pvtu."
+            )
+        return self._by_id(place, wanted._replace(name=self.ids))[0] if self.ids else None
 
     def meshes(self, sought: Sought) -> Iterator[Mesh]:
         from vtkmodules.vtkFiltersCore import vtkAppendFilter

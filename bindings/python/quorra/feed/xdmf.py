@@ -116,14 +116,17 @@ class Xdmf(Output):
                     f"step {step} of {self.path} has no array of ids called '{self.ids}' on each "
                     f"{place.lower()}.\n  Write it wherever the mesh is written."
                 )
-            if len(values) != wanted.cells or (values.size > len(values)) != wanted.vector:
+            is_partial = wanted.may_be_partial and place in ids and len(values) < wanted.cells
+            has_its_cells = is_partial or len(values) == wanted.cells
+            if not has_its_cells or (values.size > len(values)) != wanted.vector:
                 raise self.misfit(wanted, values.shape)
             centres = functools.partial(_rows_of, self._cached_centres, mesh, place == "Cell", rows)
             when = When(next(iter(self._listed_times(grid) or listed[step:]), None))
             corners = functools.partial(self._cached_corners, mesh)
             units, hints = self._units(dict(arrays)[place])
             values = values if wanted.vector else values.ravel()
-            yield Step(values, centres, when, corners, units=units, hints=hints)
+            own_ids = self._read(ids[place]).ravel()[rows] if is_partial else None
+            yield Step(values, centres, when, corners, units=units, hints=hints, ids=own_ids)
 
     def _included_by(self, grid: Element) -> Iterator[Element]:
         """The grid whose mesh it shares."""
