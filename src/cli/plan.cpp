@@ -12,6 +12,8 @@
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
 #include "study/config/study_file.h"
+#include "study/field_costs.h"
+#include "study/guarantee.h"
 #include "study/kept_values.h"
 #include "study/sizing/forecast.h"
 #include "study/sizing/memory.h"
@@ -30,6 +32,19 @@ struct Options {
   double run_time_s = 300;
   bool as_json = false;
 };
+
+std::string assumptions_of(const study::Study& study, const study::Layout& layout) {
+  std::vector<std::string> each;
+  for (const study::Field& field : layout.fields)
+    each.push_back(study::costs_of(layout, field, &study)->assumption());
+  std::erase(each, "");
+  if (each.empty()) return "";
+  return fmt::format(
+      "The figures for traffic, memory and disk assume that {}. They are upper estimates, for values that are spread at "
+      "random over that range. A smooth flood takes about a fifth of that disk, and a wider range "
+      "takes more. Give expected_range and wet_share to change what is assumed.",
+      fmt::join(each, "; and that "));
+}
 
 std::string why_not_here(const study::Study& study, const study::Needs& needs,
                          const study::MemoryPlan& memory) {
@@ -110,17 +125,20 @@ json plan_of(const study::Study& study, const Options& options) {
       sampling.begin(), sampling.end(),
       [](const json& one, const json& other) { return one["equal_runs"] < other["equal_runs"]; });
   json errors = json::array();
+  const std::optional<study::Guarantee> in_rank = study::guarantee_in_rank(layout);
   for (const estimator::PercentileAccuracy& one :
-       study::forecast_accuracy(layout.estimator, draws)) {
-    const bool guaranteed = layout.estimator.kind != estimator::EstimatorKind::kCompact;
+       in_rank ? study::forecast_accuracy(layout.estimator, draws) : std::vector<estimator::PercentileAccuracy>()) {
+    const bool guaranteed = in_rank.value().is_bounded;
     errors.push_back({{"percentile", one.percentile},
                       {"confidence", widest["confidence"].at(errors.size())},
                       {"typical", one.measured.mean()},
                       {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
   }
-  return {{"run_bytes", needs.run},
+  return {{"run_bytes", double(layout.run_bytes({0, layout.shards()}))},
+          {"run_sent_bytes", needs.run},
           {"shards", layout.shards()},
           {"rank_state_bytes", needs.state / ranks},
+          {"rank_histogram_bytes", needs.only_on_disk / ranks},
           {"rank_moments_bytes", needs.moments_state / ranks},
           {"moments_log_bytes_per_run", needs.moments_log},
           {"rank_overflow_bytes", overflow * memory.markers(primaries)},
@@ -151,6 +169,8 @@ json plan_of(const study::Study& study, const Options& options) {
           {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
           {"scenarios", study::scenarios_statement(study)},
           {"stopping", study::stopping_statement(study)},
+          {"assumptions", assumptions_of(study, layout)},
+          {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
           {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
 }
 
@@ -212,6 +232,13 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])},
                {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
+  if (plan["rank_histogram_bytes"] > 0) {
+    fmt::print("{}{}", paragraph(fmt::format(
+                         "Fields with absolute_error have no state in memory. A run is sent as up to {}, "
+                         "and the histograms of a rank's own shards take up to {} of its disk. Each run's rounded values stay on that disk "
+                         "until they are counted into those, some hundreds of runs at a time.",
+                         size("run_sent_bytes"), size("rank_histogram_bytes"))), paragraph(plan["assumptions"]));
+  }
   fmt::print(
       "Solver ranks, {} to a run (--solver-ranks)\n  each keeps up to {} until the "
       "run is acknowledged\n",
@@ -230,8 +257,11 @@ void print_plan(const study::Study& study, const Options& options, const json& p
     errors.push_back(
         {shown(one["percentile"]), percent(one["typical"]), percent(one["typical_bound"])});
   }
-  fmt::print("\nA typical cell's rank error, from a trial on normal data\n{}\n",
-             aligned(errors, "  "));
+  fmt::print("\n");
+  if (!plan["errors"].empty()) {
+  fmt::print("A typical cell's rank error{}, from a trial on normal data\n{}\n",
+             plan["rank_histogram_bytes"] > 0 ? " in the fields without absolute_error" : "", aligned(errors, "  "));
+  }
   fmt::print("{}", paragraph(plan["stated_error"]));
   if (plan["rank_overflow_bytes"] > 0) {
     fmt::print("{}", paragraph("If runs with like values fail and are retried, keeping that error "
@@ -253,7 +283,8 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                          size("rank_moments_bytes"), size("moments_log_bytes_per_run"))));
   }
   const std::string problem = plan["why_not_on_this_machine"];
-  fmt::print("On this machine alone, {}\n", problem.empty() ? "it fits." : problem);
+  const std::string doubt = problem.empty() ? plan["disk_warning"] : "";
+  fmt::print("On this machine alone, {}\n{}", !problem.empty() ? problem : doubt.empty() ? "it fits." : "it may fit.", doubt);
   fmt::print("{}", study::descriptor_warning(plan["descriptors"], descriptor_limit()));
 }
 

@@ -3,15 +3,12 @@
 #include <algorithm>
 
 #include "platform/env/loop.h"
+#include "study/field_costs.h"
 
 namespace quorra::launcher {
 namespace {
 
 constexpr double kBurstSeconds = 2;
-// About what one core of a rank takes in, with its share of the backups, in a study's first few
-// hundred runs. Those are the ones that the guess paces.
-constexpr double kValuesPerCoreSecond = 25e6;
-constexpr double kStatedValuesPerCoreSecond = 10e6;
 constexpr unsigned kUsualCores = 4;  // beyond these, the rank's disk or its link is the limit
 // A study's first runs bring the most new extremes, and cost far more to fold than later ones.
 constexpr size_t kCostlyRuns = 64;
@@ -34,11 +31,13 @@ size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity)
 }
 
 double expected_commit_capacity(const study::Layout& layout, unsigned threads) {
-  const auto values_per_run = static_cast<double>(layout.run_values({0, layout.shards()}));
-  const bool stated = layout.estimator.kind == estimator::EstimatorKind::kStated;
+  double cpu_seconds_per_run = 0;
+  for (const study::Field& field : layout.fields) {
+    cpu_seconds_per_run += study::costs_of(layout, field)->cpu_seconds_per_value() *
+                           double(layout.places[field.place].cells) * field.steps;
+  }
   const unsigned cores = threads == 0 ? kUsualCores : std::min(threads, kUsualCores);
-  return (stated ? kStatedValuesPerCoreSecond : kValuesPerCoreSecond) * cores *
-         std::min(layout.home_ranks, layout.shards()) / values_per_run;
+  return cores * std::min(layout.home_ranks, layout.shards()) / cpu_seconds_per_run;
 }
 
 }  // namespace quorra::launcher

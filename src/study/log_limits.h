@@ -14,6 +14,10 @@ constexpr double kMostLogExcess = 0.5;
 // One of the log's files. It is removed only when all of it is older than the checkpoint.
 constexpr double kLogFileShare = 0.25;
 
+// Where a checkpoint must count the log, a state is taken to be as large as at least so many runs'
+// records. Counting fewer at a time would cost much more for each (journal/binned-fields.md).
+constexpr uint64_t kRunsWorthAState = 128;
+
 // First checkpoints fall due at this many different times, and so later ones never come in a wave.
 constexpr uint32_t kStaggers = 16;
 

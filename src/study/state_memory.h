@@ -9,6 +9,8 @@
 
 namespace quorra::study {
 
+class FieldCosts;
+
 // States of recent epochs are kept for readers, while what they alone hold is within this share.
 constexpr double kFormerStatesShare = 1.0 / 64;
 
@@ -46,7 +48,7 @@ class EpochCap {
   size_t runs_until_too_much_doubles() const;
 
   const Layout& layout_;
-  std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;  // by field
+  std::vector<std::shared_ptr<const FieldCosts>> costs_;  // by field
   mutable std::pair<uint32_t, size_t> last_answer_{UINT32_MAX, 0};
   mutable std::vector<uint32_t> counted_;  // by scenario, for that answer
 };

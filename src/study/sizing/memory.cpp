@@ -10,6 +10,8 @@
 #include "estimator/packed/wire.h"
 #include "platform/base/readable.h"
 #include "study/descriptors.h"
+#include "study/field_costs.h"
+#include "study/log_limits.h"
 #include "study/staged_runs.h"
 #include "study/state_memory.h"
 
@@ -60,6 +62,8 @@ constexpr double kStatesInTransit = 4;
 // An exact map holds a window of every run as it is stored, and in lists that grow by doubling.
 constexpr double kCopiesOfWindow = 3;
 constexpr unsigned kMostQueryThreads = 4;
+// For counting a binned field's log into a checkpoint, or for one read of it.
+constexpr double kWorkingBytes = 100e6;
 
 // The share of its series that take part in tiles, of which the last of each group is not full.
 double awake_share(const Study& study, const Layout& layout, const Field& field) {
@@ -104,10 +108,13 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
     const auto [growth, overflow] = beyond_slots(layout, field, runs);
     const double planned = planned_markers(layout, field, runs);
     const double awake = awake_share(study, layout, field);
-    cells_.push_back({state_bytes(layout, field, runs) / cells, (1 - awake) * planned / cells,
-                      awake * planned / cells, growth / cells, awake * overflow / cells});
+    const auto costs = costs_of(layout, field, &study);
+    const double logged = costs->logged_as_sent() * std::min<double>(runs, kUsualLogRatio * kRunsWorthAState);
+    cells_.push_back({costs->resident(runs) / cells, (1 - awake) * planned / cells,
+                      awake * planned / cells, growth / cells, awake * overflow / cells, costs->sent() / cells, (costs->most_sent() - costs->sent()) / cells, costs->logged_as_sent() / cells, (costs->only_on_disk(runs) + logged) / cells});
     widest_state_ = std::max(widest_state_, cells_.back().state * place.shard_cells / field.steps);
-    widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
+    if (cells_.back().state > 0) widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
+    logs_moments_ |= costs->logged_moments() > 0;
     if (!field.keep_values) continue;
     const double series = double(place.shard_cells) * field.steps;
     const double each = double(runs) * double(value_bytes(field.precision));
@@ -130,6 +137,7 @@ double MemoryPlan::links(double slots) const {
 }
 
 void MemoryPlan::add(Load& load, ShardRange shards) const {
+  double run = 0;
   for (size_t index = 0; const Field& field : layout_.fields) {
     const Place& place = layout_.places[field.place];
     const auto cells = double(place.cells_in(shards));
@@ -141,12 +149,17 @@ void MemoryPlan::add(Load& load, ShardRange shards) const {
     load.overflow += cells * each.overflow;
     const double slabs = std::ceil(cells / place.shard_cells) * field.steps;
     const double coded_runs = std::min(draws_, kMostCodedRuns);
+    if (each.state > 0) {
     load.bookkeeping += slabs * layout_.scenarios.count() * (field.moments ? 2 : 1) *
                         (kBookkeepingOfSlab + coded_runs * kBookkeepingOfCodedRun);
+    }
     load.slot += slabs * kBookkeepingOfStagedSlab;
+    run += cells * each.sent;
+    load.logged_as_sent += cells * each.logged_as_sent;
+    load.beyond_sent += cells * each.beyond_sent;
+    load.on_disk += cells * each.on_disk;
   }
   const double places = double(shards.end - shards.first) * layout_.slabs();
-  const auto run = double(layout_.run_bytes(shards));
   load.bookkeeping += places * kPlaceOfSlab;
   load.run += run;
   load.kept += double(layout_.kept_bytes(shards));
@@ -168,11 +181,13 @@ MemoryPlan::Load MemoryPlan::with_states_of(uint32_t shards, Load load) const {
 
 // In shards' worth of memory, since each thread has a slab.
 uint32_t MemoryPlan::being_rebuilt(unsigned threads) const {
+  if (widest_state_ == 0) return 1;
   return uint32_t(std::ceil(threads * std::min(widest_state_ / largest(1).state, 1.0)));
 }
 
 std::optional<uint32_t> MemoryPlan::states_in_memory(const Load& load, uint32_t most_loaded,
                                                      double memory, unsigned threads) const {
+  if (widest_state_ == 0) return std::nullopt;  // there are none to leave on disk
   for (uint32_t shards = most_loaded; shards >= being_rebuilt(threads); --shards) {
     if (most(with_states_of(shards, load), 0, threads) <= memory)
       return shards - being_rebuilt(threads);
@@ -195,6 +210,12 @@ double MemoryPlan::exact_maps(unsigned threads) const {
   return std::min(threads, kMostQueryThreads) * exact_map_;
 }
 
+// One checkpoint and the reads. None needs more than a few copies of what its shard has on disk.
+double MemoryPlan::working_buffers(unsigned threads) const {
+  return (1 + std::min(threads, kMostQueryThreads)) *
+         std::min(kWorkingBytes, kStatesInTransit * largest(1).on_disk);
+}
+
 uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
   return (layout_.shards() + ranks - 1) / ranks;
 }
@@ -207,13 +228,12 @@ double MemoryPlan::buffered_staging(uint32_t primaries) const {
 
 // As primary and as backup.
 double MemoryPlan::worst_records_of_run(const Load& load) const {
-  const bool moments = std::ranges::any_of(layout_.fields, &Field::moments);
-  return study_.server.replicas * (kWorstRecordGrowth * load.slot + load.kept) * (moments ? 2 : 1);
+  return study_.server.replicas * (kWorstRecordGrowth * load.slot + load.kept) * (logs_moments_ ? 2 : 1);
 }
 
 // Of one epoch.
 double MemoryPlan::records(const Load& load, double staging) const {
-  const double usual = study_.server.replicas * (kRecordsPerStagedByte + load.kept / load.slot);
+  const double usual = study_.server.replicas * usual_record_share(load.slot, load.logged_as_sent, load.kept);
   const double worst = worst_records_of_run(load);
   const double buffered = buffered_staging(primaries_among(study_.server.ranks));
   return std::max({std::min(staging, buffered) * usual, worst,
@@ -228,7 +248,7 @@ double MemoryPlan::with_codes(double records) const {
 // Of each byte, since lingering and doubled states have their part of it too.
 double MemoryPlan::cost_of_overflow(const Load& load) const {
   const double again = kLingeringShards * largest(1).state + most_doubled(load.state);
-  return (1 + kNotesShare + again / load.state) * (1 + kBufferRounding);
+  return (1 + kNotesShare + again / std::max(load.state, 1.0)) * (1 + kBufferRounding);
 }
 
 double MemoryPlan::most(const Load& load, double staging, unsigned threads) const {
@@ -241,9 +261,11 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
                         overflow_reserved_ * load.overflow * cost_of_overflow(load);
   const double drafts =
       load.markers > 0 ? kWorstDraftGrowth * std::min(staging, kRunsDue * load.slot) : 0;
+  // Whatever its budget, staging has room for one run of any size.
+  const double staged = std::max(staging, load.slot + load.beyond_sent);
   const double buffers =
-      (states + staging + drafts + with_codes(records(load, staging))) * (1 + kBufferRounding);
-  const double in_transit = kStatesInTransit * load.state;
+      (states + staged + drafts + with_codes(records(load, staging))) * (1 + kBufferRounding);
+  const double in_transit = kStatesInTransit * (load.state + load.on_disk);
   // A thread unpacks a slab of each run that it classifies.
   const double unpacked = std::min<double>(staging / load.slot, kRunsDue) * widest_slab_;
   const double of_thread =
@@ -260,7 +282,7 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
       kLedgerWithinProgram;
   return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
          transfers + kProgramBytes + tables_ + links(staging / load.slot) + threads * of_thread +
-         exact_maps(threads);
+         exact_maps(threads) + working_buffers(threads);
 }
 
 double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {

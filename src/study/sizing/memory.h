@@ -56,6 +56,10 @@ class MemoryPlan {
     double markers = 0;
     double growth = 0;
     double overflow = 0;
+    double sent = 0;
+    double beyond_sent = 0;  // what a run may take on top of that
+    double logged_as_sent = 0;
+    double on_disk = 0;  // a binned field's histograms, and the codes that one count adds to them
   };
   // Of some shards together.
   struct Load {
@@ -67,6 +71,9 @@ class MemoryPlan {
     double overflow = 0;     // what retries may add
     double run = 0;
     double kept = 0;  // of one run
+    double beyond_sent = 0;  // likewise
+    double logged_as_sent = 0;  // likewise
+    double on_disk = 0;
     double slot = 0;
   };
 
@@ -81,6 +88,7 @@ class MemoryPlan {
   // What a rank must have to be started with so many shards.
   double to_start(uint32_t primaries) const;
   double exact_maps(unsigned threads) const;
+  double working_buffers(unsigned threads) const;
   uint32_t being_rebuilt(unsigned threads) const;
   double worst_records_of_run(const Load& load) const;
   double records(const Load& load, double staging) const;
@@ -104,6 +112,7 @@ class MemoryPlan {
   double solvers_links_ = 0;      // how many
   double peers_links_ = 0;
   double tables_ = 0;  // the design's and the weights'
+  bool logs_moments_ = false;
 };
 
 }  // namespace quorra::study

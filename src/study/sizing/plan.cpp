@@ -6,14 +6,12 @@
 
 #include <cmath>
 
-#include "estimator/estimator.h"
 #include "estimator/kept_series.h"
-#include "estimator/moments/moments.h"
-#include "estimator/stated/promise.h"
 #include "platform/base/readable.h"
 #include "platform/os/files.h"
 #include "platform/os/memory.h"
 #include "study/descriptors.h"
+#include "study/field_costs.h"
 #include "study/kept_values.h"
 #include "study/log_limits.h"
 #include "study/slab_size.h"
@@ -24,8 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kWarmUpRuns = 33;  // whose values are kept, and so logged, whole
-constexpr double kCodeBytes = 0.5;
+// What a real flood's wet cells took, of the upper estimates for a binned field.
+constexpr double kUsualShareOfEstimate = 0.2;
 
 // In runs of a rank's share. While one of three ranks is dead, the others each keep 1.5 for each
 // run.
@@ -37,46 +35,35 @@ constexpr double kLedgerBytes = 64e6;
 constexpr double kCheckpointsUnderWay = 3;    // one that a rank writes, and two that it fetches
 constexpr double kEpochsUntilTruncation = 2;  // one to learn of a checkpoint, and one to fetch it
 
-// Of one series, without its moments.
-double log_of(const estimator::EstimatorSpec& spec, size_t value_bytes, uint32_t runs) {
-  if (spec.kind == estimator::EstimatorKind::kStated)
-    return estimator::stated::Promise(spec).log_bytes(value_bytes, runs);
-  return double(value_bytes) * std::min(runs, kWarmUpRuns) + kCodeBytes * runs;
+double checkpoint_bytes(const Needs& needs) {
+  return (needs.state + needs.overflow + needs.only_on_disk) / needs.shards;
 }
 
-double checkpoint_bytes(const Needs& needs) {
-  return (needs.state + needs.overflow) / needs.shards;
+// If the binned fields take only this share of their upper estimates.
+Needs with_binned_share(const Study& study, Needs needs, double share) {
+  const double spared = (1 - share) * needs.logged_as_sent;
+  needs.only_on_disk *= share;
+  needs.logged_as_sent -= spared;
+  needs.run -= spared;
+  needs.staging -= spared * std::min(study.runs.concurrency, study.runs.count);
+  needs.log -= spared * study.runs.count;
+  return needs;
 }
 
 }  // namespace
 
-double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
-  const auto estimator = estimator::make_estimator(layout.spec_of_scenario(field), field.precision);
-  const uint64_t cells = layout.places[field.place].cells;
-  const estimator::Slab sample{.cells = static_cast<uint32_t>(std::min<uint64_t>(cells, 1 << 16))};
-  size_t bytes = 0;
-  for (const uint32_t own : layout.scenarios.shares(runs)) {
-    bytes += std::max(estimator->state_bytes(sample, std::min(own, kWarmUpRuns)),
-                      estimator->state_bytes(sample, std::min(own, estimator->max_runs())));
-  }
-  return static_cast<double>(bytes) / sample.cells * cells * field.steps;
-}
-
 Needs needs_of(const Study& study, const Layout& layout) {
   const uint32_t runs = study.runs.count;
-  Needs needs{.run = static_cast<double>(layout.run_bytes({0, layout.shards()})),
-              .shards = layout.shards()};
-  for (const Field& field : layout.fields) needs.state += state_bytes(layout, field, runs);
+  Needs needs{.shards = layout.shards()};
   for (const Field& field : layout.fields) {
-    const double series = double(layout.places[field.place].cells) * field.steps;
-    for (const uint32_t own : layout.scenarios.shares(runs))
-      needs.log +=
-          series * log_of(layout.spec_of_scenario(field), value_bytes(field.precision), own);
-    if (!field.moments) continue;
-    needs.moments_state +=
-        series * layout.scenarios.count() *
-        double(estimator::moments::bytes_per_series(field.precision, field.inputs.size()));
-    needs.moments_log += series * estimator::moments::kLogBytesPerValue;
+    const auto costs = costs_of(layout, field, &study);
+    needs.run += costs->sent();
+    needs.state += costs->resident(runs);
+    needs.log += costs->logged(runs);
+    needs.moments_state += costs->resident_moments();
+    needs.moments_log += costs->logged_moments();
+    needs.only_on_disk += costs->only_on_disk(runs);
+    needs.logged_as_sent += costs->logged_as_sent();
   }
   needs.overflow = beyond_slots(layout, runs).overflow;
   needs.kept_of_run = wet_bytes(study, layout, {0, layout.shards()});
@@ -109,25 +96,29 @@ Needs without_overflow(Needs needs) {
 
 double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,
                            double log_ratio) {
-  const double shard = needs.state / needs.shards;
+  const double least_state =
+      needs.logged_as_sent > 0 ? kRunsWorthAState * needs.log / study.runs.count : 0;
+  const double shard = std::max(needs.state + needs.only_on_disk, least_state) / needs.shards;
   const double copies = std::min<double>(
       needs.shards, std::ceil(double(needs.shards) * study.server.replicas / ranks));
   const double part = copies / needs.shards;
   const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
-  const double record_share = kRecordsPerStagedByte + needs.kept_of_run / needs.run;
+  const double record_share = usual_record_share(needs.run, needs.logged_as_sent, needs.kept_of_run);
   const double checkpoints = copies + std::min(copies, kCheckpointsUnderWay);
   const double files = checkpoints * checkpoint_bytes(needs) +
                        copies * mean_log(log_ratio, copies) * shard +
                        part * kEpochsUntilTruncation * record_share * epoch;
   const double kept = within_kept_disk(study, part * needs.kept);
-  return std::min(files, kept + part * (needs.log + needs.state + needs.overflow)) + kept;
+  return std::min(files, kept + part * (needs.log + needs.state + needs.overflow + needs.only_on_disk)) + kept;
 }
 
 double least_log_ratio(const Study& study) {
   return study.server.checkpoint_log_ratio > 0 ? study.server.checkpoint_log_ratio : kLeastLogRatio;
 }
 
-RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, double room) {
+RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, double room) {
+  // Short logs make binned fields slow, and a rank shortens them anyway if its disk runs short.
+  const Needs needs = with_binned_share(study, at_most, kUsualShareOfEstimate);
   const auto left_by = [&](double log_ratio) {
     return kUsableDisk * room -
            shard_files_of_rank(study, without_overflow(needs), std::max(ranks - 1, 1u), log_ratio);
@@ -216,9 +207,24 @@ void check_descriptor_limit(size_t limit) {
                   limit, kFewestDescriptors));
 }
 
+static double least_disk(const Study& study, const Needs& needs, Share share) {
+  return share.here *
+         shard_files_of_rank(study, without_overflow(needs), share.all, least_log_ratio(study));
+}
+
+std::string disk_warning(const Study& study, const Needs& needs, const Machine& machine, Share share) {
+  const double most = least_disk(study, needs, share);
+  if (needs.only_on_disk == 0 || most <= machine.free_disk) return "";
+  return fmt::format(
+      "warning: the {} ranks on this machine may need up to {} of disk, and {} is free.\n  The data "
+      "decides how much the fields with absolute_error take. If the disk fills, the study waits "
+      "and loses nothing.\n  Give their expected_range and wet_share, allow larger errors, or "
+      "name a larger disk with --data-dir.\n",
+      share.here, readable_bytes(most), readable_bytes(machine.free_disk));
+}
+
 void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share) {
-  const double least = share.here * shard_files_of_rank(study, without_overflow(needs), share.all,
-                                                        least_log_ratio(study));
+  const double least = least_disk(study, with_binned_share(study, needs, 0), share);
   if (least <= machine.free_disk) return;
   throw UserError(fmt::format(
       "the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "

@@ -9,7 +9,7 @@ namespace quorra::study {
 
 // In bytes, over all ranks.
 struct Needs {
-  double run = 0;      // one run's values
+  double run = 0;      // one run, as it is sent
   double state = 0;    // the estimators, at their largest
   double staging = 0;  // enough for every run in flight to be staged whole
   double log = 0;      // one replica's records of every run
@@ -20,13 +20,19 @@ struct Needs {
   double moments_state = 0;
   double moments_log = 0;
   double overflow = 0;  // what a stated error may add to `state`, and so to the checkpoints
+  // Upper estimates for binned fields: what they add to the checkpoints, and their part of `run`.
+  double only_on_disk = 0;
+  double logged_as_sent = 0;
 };
 Needs needs_of(const Study& study, const Layout& layout);
-// A field's part of Needs::state, in a study of so many runs.
-double state_bytes(const Layout& layout, const Field& field, uint32_t runs);
 
 // Enough, for each replica, for the usual records of a batch that fills the staging.
 constexpr double kRecordsPerStagedByte = 1.0 / 6;
+// The same if the records hold some of a run's bytes as they were sent, and its kept values too.
+constexpr double usual_record_share(double run, double logged_as_sent, double kept) {
+  const double more = (1 - kRecordsPerStagedByte) * logged_as_sent + kept;
+  return kRecordsPerStagedByte + more / std::max(run, 1.0);
+}
 
 // What this process may use of the machine that it is on.
 struct Machine {
@@ -58,7 +64,7 @@ struct RankDisk {
   uint64_t reserve = 0;         // for checkpoints and the ledger, should the disk run short
   uint64_t usual_handoffs = 0;  // had the study file not said
 };
-RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, double room);
+RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, double room);
 // What the study file says, or else the least that disk_of_rank() will choose.
 double least_log_ratio(const Study& study);
 
@@ -74,7 +80,11 @@ size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t sol
 // What to tell the user if `limit` is less than that; otherwise empty.
 std::string descriptor_warning(size_t needed, size_t limit);
 
+// What to tell the user if the binned fields may not fit; otherwise empty.
+std::string disk_warning(const Study& study, const Needs& needs, const Machine& machine, Share share);
+
 // Each throws a UserError that names the settings to change.
+// Binned fields may take next to nothing, so this leaves them out.
 void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share);
 // Logs can be fitted to a disk, but kept values cannot. The ranks have room for `runs_before`
 // runs'.

@@ -1,0 +1,239 @@
+#include "study/field_costs.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "estimator/binned/shape.h"
+#include "estimator/estimator.h"
+#include "estimator/kept_series.h"
+#include "estimator/moments/levels.h"
+#include "estimator/moments/moments.h"
+#include "estimator/stated/promise.h"
+#include "study/run_limit.h"
+#include "study/statement.h"
+
+namespace quorra::study {
+namespace {
+
+double series_in(const Layout& layout, const Field& field) {
+  return double(layout.places[field.place].cells) * field.steps;
+}
+
+// A field whose estimator has its state in memory, and is sent whole values.
+class ResidentCosts : public FieldCosts {
+ public:
+  ResidentCosts(const Layout& layout, const Field& field) : layout_(layout), field_(field) {}
+
+  double resident(uint32_t runs) const override {
+    const estimator::Estimator& one = of_scenario();
+    size_t bytes = 0;
+    for (const uint32_t own : layout_.scenarios.shares(runs)) {
+      bytes += std::max(one.state_bytes(sample(), std::min(own, kWarmUpRuns)),
+                        one.state_bytes(sample(), std::min(own, one.max_runs())));
+    }
+    return double(bytes) / sample().cells * double(cells()) * field_.steps;
+  }
+
+  double resident_moments() const override {
+    return series_in(layout_, field_) * layout_.scenarios.count() * moments_of_series();
+  }
+
+  double logged_moments() const override {
+    return field_.moments ? series_in(layout_, field_) * estimator::moments::kLogBytesPerValue : 0;
+  }
+
+  double sent() const override {
+    return series_in(layout_, field_) * double(value_bytes(field_.precision));
+  }
+
+  double logged(uint32_t runs) const override {
+    double bytes = 0;
+    for (const uint32_t own : layout_.scenarios.shares(runs))
+      bytes += series_in(layout_, field_) * logged_of_series(own);
+    return bytes;
+  }
+
+  double cpu_seconds_per_value() const override { return 40e-9; }
+
+  uint32_t max_runs() const override { return of_all_scenarios()->max_runs(); }
+
+  double section_bytes_per_cell(uint32_t runs) const override {
+    const auto all = of_all_scenarios();
+    return double(all->state_bytes(sample(), std::min(runs, all->max_runs()))) / sample().cells;
+  }
+
+  double add_rounds(double shards, uint32_t counted, std::vector<Round>& rounds) const override {
+    const estimator::Slab slab = layout_.slab(0, field_.first_slab);
+    const double bytes = shards * double(of_scenario().state_bytes(slab, counted + 1));
+    // The sums of its moments are replaced at times of their own.
+    const double sums = shards * slab.cells * moments_of_series();
+    const uint32_t phases = std::min(field_.steps, layout_.bundling.phases);
+    for (uint32_t step = 0; step < phases; ++step) {
+      const uint32_t alike = (field_.steps - step + phases - 1) / phases;
+      rounds.push_back({of_scenario().next_round(step, counted) - counted, alike * (bytes - sums)});
+      if (field_.moments)
+        rounds.push_back({estimator::moments::next_settling(step, counted) - counted, alike * sums});
+    }
+    return field_.steps * bytes;
+  }
+
+ protected:
+  const Layout& layout() const { return layout_; }
+  const Field& field() const { return field_; }
+
+ private:
+  static constexpr uint32_t kWarmUpRuns = 33;  // whose values are kept, and so logged, whole
+  static constexpr double kCodeBytes = 0.5;
+
+  virtual double logged_of_series(uint32_t runs) const {
+    return double(value_bytes(field_.precision)) * std::min(runs, kWarmUpRuns) + kCodeBytes * runs;
+  }
+
+  double moments_of_series() const {
+    if (!field_.moments) return 0;
+    return double(estimator::moments::bytes_per_series(field_.precision, field_.inputs.size()));
+  }
+
+  uint64_t cells() const { return layout_.places[field_.place].cells; }
+  estimator::Slab sample() const {
+    return {.cells = static_cast<uint32_t>(std::min<uint64_t>(cells(), 1 << 16))};
+  }
+
+  std::unique_ptr<const estimator::Estimator> of_all_scenarios() const {
+    return estimator::make_estimator(layout_.spec_of(field_), field_.precision);
+  }
+
+  const estimator::Estimator& of_scenario() const {
+    if (!of_scenario_)
+      of_scenario_ = estimator::make_estimator(layout_.spec_of_scenario(field_), field_.precision);
+    return *of_scenario_;
+  }
+
+  const Layout& layout_;
+  const Field& field_;
+  mutable std::unique_ptr<const estimator::Estimator> of_scenario_;
+};
+
+class StatedCosts final : public ResidentCosts {
+ public:
+  using ResidentCosts::ResidentCosts;
+
+  double markers(uint32_t runs) const override { return of_all_series(runs, &Promise::peak_bytes); }
+  double overflow(uint32_t runs) const override {
+    return of_all_series(runs, &Promise::retry_bytes);
+  }
+  double cpu_seconds_per_value() const override { return 100e-9; }
+
+ private:
+  using Promise = estimator::stated::Promise;
+
+  double logged_of_series(uint32_t runs) const override {
+    return Promise(layout().spec_of_scenario(field()))
+        .log_bytes(value_bytes(field().precision), runs);
+  }
+
+  template <class Member>
+  double of_all_series(uint32_t runs, Member bytes) const {
+    const Promise promise(layout().spec_of(field()));
+    return series_in(layout(), field()) * layout().scenarios.count() *
+           double((promise.*bytes)(value_bytes(field().precision), layout().scenarios.draws(runs)));
+  }
+};
+
+// The figures are for values that are spread at random over the whole range, in every wet series.
+class BinnedCosts final : public FieldCosts {
+ public:
+  BinnedCosts(const Layout& layout, const Field& field, const FieldSpec& spec)
+      : layout_(layout),
+        field_(field),
+        error_(field.error.value()),
+        units_(spec.units),
+        wet_share_(spec.wet_share),
+        is_range_given_(spec.expected_range.has_value()),
+        range_(spec.expected_range.value_or(ValueRange{0, kErrorsInRange * error_.absolute})) {}
+
+  double resident(uint32_t) const override { return 0; }
+
+  double only_on_disk(uint32_t runs) const override {
+    const size_t inputs = field_.inputs.size();
+    const auto sums =
+        double(inputs > 0 ? estimator::moments::bytes_per_series(field_.precision, inputs) : 0);
+    double bytes = 0;
+    for (const uint32_t own : layout_.scenarios.shares(runs)) bytes += histogram(own) + sums;
+    return (1 + estimator::kSampleShare) * wet_series() * bytes;
+  }
+
+  // A block of 32 codes has a base, and offsets that are wide enough for any bin.
+  double sent() const override {
+    return wet_series() * std::min(std::ceil(std::log2(bins())) / 8 + kBaseBytes, widest_code());
+  }
+  double most_sent() const override { return series_in(layout_, field_) * widest_code(); }
+  double logged_as_sent() const override { return sent(); }
+  double logged(uint32_t runs) const override { return sent() * runs; }
+
+  double cpu_seconds_per_value() const override { return 20e-9; }
+
+  uint32_t max_runs() const override { return kMostRuns; }
+  double section_bytes_per_cell(uint32_t) const override {
+    return std::min(field_.steps, estimator::binned::kChainSteps) * widest_code();
+  }
+
+  std::string assumption() const override {
+    return fmt::format(
+        "{} lies from {:g} to {}{}, which is about {:.0f} bins, in {}", field_.name, range_.low,
+        with_units(range_.high, units_),
+        is_range_given_ ? "" : " (a guess, since it has no expected_range)", bins(),
+        wet_share_ < 1 ? fmt::format("{:g}% of its cells and steps", 100 * wet_share_)
+                       : "every cell and step");
+  }
+
+ private:
+  static constexpr double kErrorsInRange = 1000;  // as for 10 m at 1 cm
+  static constexpr double kBinsPerError = 0.6;    // a bin is a little under two errors wide
+  static constexpr double kBaseBytes = 0.16;
+  static constexpr double kBytesOfSeries = 16;
+
+  double wet_series() const { return wet_share_ * series_in(layout_, field_); }
+  double widest_code() const { return double(value_bytes(field_.precision)) + kBaseBytes; }
+
+  // From 0 to `value`, with its sign. They widen with the value once the relative error is more.
+  double bins_to(double value) const {
+    const double errors = std::abs(value) / error_.absolute, growth = errors * error_.relative;
+    return std::copysign(
+        kBinsPerError * (growth > 1 ? (1 + std::log(growth)) / error_.relative : errors), value);
+  }
+  double bins() const { return std::fmax(bins_to(range_.high) - bins_to(range_.low), 2); }
+
+  // Of one series. Each block of 32 counts has a byte for their width, which allows for a count of
+  // 32 times the mean. If the runs are fewer than the bins, each takes about as much as its value.
+  double histogram(uint32_t runs) const {
+    const double packed = bins() / 32 + bins() / 8 * (1 + std::log2(1 + 32.0 * runs / bins()));
+    return std::fmin(packed, kBytesOfSeries + runs * widest_code());
+  }
+
+  const Layout& layout_;
+  const Field& field_;
+  estimator::ErrorInUnits error_;
+  std::string units_;
+  double wet_share_;
+  bool is_range_given_;
+  ValueRange range_;
+};
+
+}  // namespace
+
+std::unique_ptr<const FieldCosts> costs_of(const Layout& layout, const Field& field,
+                                           const Study* study) {
+  if (field.error) {
+    if (!study) return std::make_unique<BinnedCosts>(layout, field, FieldSpec());
+    const auto spec = std::ranges::find(study->fields, field.name, &Field::name);
+    QUORRA_CHECK(spec != study->fields.end());
+    return std::make_unique<BinnedCosts>(layout, field, *spec);
+  }
+  if (layout.estimator.kind == estimator::EstimatorKind::kStated)
+    return std::make_unique<StatedCosts>(layout, field);
+  return std::make_unique<ResidentCosts>(layout, field);
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,22 @@
+// What is promised of a field's percentiles. Readers ask this, and never which estimator it has.
+#pragma once
+
+#include "study/layout.h"
+
+namespace quorra::study {
+
+struct Guarantee {
+  bool is_bounded = true;  // each estimate has an interval that is narrower than the extremes
+  // The errors that were chosen in advance, of which a field has at most one. With `in_units`, a
+  // rank error says nothing: it is large wherever the runs differ by less than that error.
+  std::vector<double> in_points;  // in rank, for each of the study's percentiles
+  std::optional<estimator::ErrorInUnits> in_units;
+
+  bool is_chosen() const { return in_units || !in_points.empty(); }
+};
+
+// That of the fields which have no error in their own units. Empty if they all have one.
+std::optional<Guarantee> guarantee_in_rank(const Layout& layout);
+Guarantee guarantee_of(const Layout& layout, const Field& field);
+
+}  // namespace quorra::study

@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "study/field_costs.h"
+#include "study/sizing/forecast.h"
+#include "study/sizing/memory.h"
+#include "study/state_memory.h"
+
+namespace quorra::study {
+namespace {
+
+// Lockgate, on three ranks.
+Study binned_study(uint64_t cells = 8'000'000) {
+  Study study{.places = {{.cells = cells}},
+              .fields = {{{.name = "depth", .steps = 120, .error = {{0.01}}}}},
+              .estimator = {.planned_runs = 4000},
+              .runs = {.count = 4000, .concurrency = 300},
+              .server = {.ranks = 3}};
+  study.fields[0].units = "m";
+  return study;
+}
+
+double histogram_of_series(const Study& study) {
+  return needs_of(study, study.fresh_layout()).only_on_disk / (8e6 * 120);
+}
+
+TEST(BinnedPlan, ARankHasSixteenShardsHoweverManySteps) {
+  EXPECT_EQ(binned_study().fresh_layout().shards(), 48);
+}
+
+TEST(BinnedPlan, TheDiskFollowsTheRangeTheErrorsAndTheWetShare) {
+  Study study = binned_study();
+  FieldSpec& depth = study.fields[0];
+  const double guessed = histogram_of_series(study);
+  EXPECT_NEAR(guessed, 680, 10);
+  depth.expected_range = {1240, 1250};
+  EXPECT_NEAR(histogram_of_series(study), guessed, 1e-3);
+  depth.wet_share = 0.25;
+  EXPECT_NEAR(histogram_of_series(study), guessed / 4, 1e-3);
+
+  depth.wet_share = 1;
+  depth.expected_range = {-1e300, 1e300};
+  EXPECT_NEAR(histogram_of_series(study), 4.2 * 4000, 100) << "no more than the values";
+  depth.expected_range = {0, 1000};
+  const double without_relative = histogram_of_series(study);
+  depth.error = {0.01, 0.01};
+  EXPECT_LT(histogram_of_series(study), without_relative / 20);
+}
+
+TEST(BinnedPlan, ItSaysWhatItAssumes) {
+  Study study = binned_study();
+  const Layout layout = study.fresh_layout();
+  EXPECT_EQ(costs_of(layout, layout.fields[0], &study)->assumption(),
+            "depth lies from 0 to 10 m (a guess, since it has no expected_range), which is about "
+            "600 bins, in every cell and step");
+  study.fields[0].expected_range = {-1, 1};
+  study.fields[0].wet_share = 0.3;
+  EXPECT_EQ(costs_of(layout, layout.fields[0], &study)->assumption(),
+            "depth lies from -1 to 1 m, which is about 120 bins, in 30% of its cells and steps");
+}
+
+TEST(BinnedPlan, ThreeOrdinaryMachinesAreNotRefusedAndKeepTheirUsualLogs) {
+  const Study study = binned_study();
+  const Layout layout = study.fresh_layout();
+  const Needs needs = needs_of(study, layout);
+  EXPECT_EQ(needs.state, 0);
+  const Machine machine{.cores = 4, .memory = 8e9, .free_disk = 200e9};
+  EXPECT_NO_THROW(MemoryPlan(study, layout, 4000).check(machine, {1, 3}));
+  EXPECT_NO_THROW(check_disk(study, needs, machine, {1, 3}));
+  EXPECT_NO_THROW(check_run_count(layout, 1'000'000));
+  EXPECT_GT(shard_files_of_rank(study, needs, 3, 2), 2.0 / 3 * needs.only_on_disk);
+  EXPECT_EQ(disk_of_rank(study, needs, 3, 800e9).log_ratio, 2);
+}
+
+TEST(BinnedPlan, ARankIsGivenRoomForRunsRecordsAndWorkingBuffers) {
+  for (const uint64_t cells : {100, 8'000'000}) {
+    const Study study = binned_study(cells);
+    const Layout layout = study.fresh_layout();
+    const MemoryPlan plan(study, layout, 4000);
+    const uint32_t primaries = plan.primaries_among(3);
+    EXPECT_GT(plan.least(primaries), 72e6 + (cells > 100 ? 200e6 : 0) + 4.0 * cells * 120 / 3);
+    EXPECT_LT(plan.least(primaries), cells > 100 ? 5e9 : 150e6);
+    for (const double memory : {plan.least(primaries), 16e9}) {
+      MemoryDemand demand;
+      while (demand.primaries.size() < layout.shards()) {  // as when the others are lost
+        demand.primaries.push_back(demand.primaries.size());
+        const MemoryBudget budget = plan.divide(memory, 1, demand);
+        EXPECT_GE(budget.most_loaded, primaries);
+        EXPECT_GT(budget.staging, 0);
+        EXPECT_LT(budget.staging, memory);
+        EXPECT_GT(budget.records, 0);
+        EXPECT_LT(budget.overflow, memory);
+      }
+    }
+    EXPECT_TRUE(std::isfinite(plan.for_full_speed(primaries, 0, 1)));
+  }
+}
+
+TEST(BinnedPlan, BesideAStatedErrorItAddsNoStateMarkersOrOverflow) {
+  Study alone = binned_study(100'000);
+  alone.estimator.kind = estimator::EstimatorKind::kStated;
+  alone.estimator.stated = {{0.4, 1, 2, 1, 0.4}, {4000}};
+  Study mixed = alone;
+  EXPECT_EQ(forecast_overflow(mixed.fresh_layout(), 4000), 0);
+  alone.fields = {{{.name = "speed", .steps = 120}}};
+  mixed.fields.push_back(alone.fields[0]);
+  const Needs before = needs_of(alone, alone.fresh_layout());
+  const Needs after = needs_of(mixed, mixed.fresh_layout());
+  EXPECT_EQ(after.state, before.state);
+  EXPECT_EQ(after.overflow, before.overflow);
+  EXPECT_GT(after.only_on_disk, 0);
+  EXPECT_GT(after.log, before.log);
+}
+
+}  // namespace
+}  // namespace quorra::study
