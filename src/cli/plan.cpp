@@ -40,7 +40,8 @@ std::string assumptions_of(const study::Study& study, const study::Layout& layou
   std::erase(each, "");
   if (each.empty()) return "";
   return fmt::format(
-      "The figures for traffic, memory and disk assume that {}. They are upper estimates, for values that are spread at "
+      "The figures for traffic, memory and disk assume that {}. They are upper estimates, for "
+      "values that are spread at "
       "random over that range. A smooth flood takes about a fifth of that disk, and a wider range "
       "takes more. Give expected_range and wet_share to change what is assumed.",
       fmt::join(each, "; and that "));
@@ -127,51 +128,52 @@ json plan_of(const study::Study& study, const Options& options) {
   json errors = json::array();
   const std::optional<study::Guarantee> in_rank = study::guarantee_in_rank(layout);
   for (const estimator::PercentileAccuracy& one :
-       in_rank ? study::forecast_accuracy(layout.estimator, draws) : std::vector<estimator::PercentileAccuracy>()) {
+       in_rank ? study::forecast_accuracy(layout.estimator, draws)
+               : std::vector<estimator::PercentileAccuracy>()) {
     const bool guaranteed = in_rank.value().is_bounded;
     errors.push_back({{"percentile", one.percentile},
                       {"confidence", widest["confidence"].at(errors.size())},
                       {"typical", one.measured.mean()},
                       {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
   }
-  return {{"run_bytes", double(layout.run_bytes({0, layout.shards()}))},
-          {"run_sent_bytes", needs.run},
-          {"shards", layout.shards()},
-          {"rank_state_bytes", needs.state / ranks},
-          {"rank_histogram_bytes", needs.only_on_disk / ranks},
-          {"rank_moments_bytes", needs.moments_state / ranks},
-          {"moments_log_bytes_per_run", needs.moments_log},
-          {"rank_overflow_bytes", overflow * memory.markers(primaries)},
-          {"rank_least_memory_bytes", std::ceil(memory.least(primaries))},
-          {"rank_full_speed_memory_bytes",
-           std::ceil(memory.for_full_speed(primaries, overflow, threads))},
-          {"rank_full_staging_bytes", needs.staging / ranks},
-          {"rank_staging_bytes", uint64_t(staging(ranks))},
-          {"rank_most_memory_bytes", most_memory(ranks)},
-          {"rank_failover_memory_bytes", most_memory(but_one)},
-          {"rank_host_loss_memory_bytes", most_memory(study::left_by_a_host(ranks))},
-          {"rank_disk_bytes", disk(ranks, ample.log_ratio)},
-          {"rank_retry_disk_bytes", disk(ranks, ample.log_ratio, overflow)},
-          {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
-          {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
-          {"rank_handoff_bytes", ample.handoffs},
-          {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
-          {"solver_ranks", solver_ranks},
-          {"solver_rank_memory_bytes", needs.run / senders},
-          {"flows", std::accumulate(flows.begin(), flows.end(), uint64_t{0}) * at_once},
-          {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
-          {"run_inodes", inodes_of_runs(study.runs)},
-          {"duration_s", study.runs.count / runs_per_s},
-          {"errors", errors},
-          {"sampling_errors", sampling},
-          {"stated_error", study::error_statement(layout)},
-          {"kept_values", study::kept_values_statement(study, layout)},
-          {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
-          {"scenarios", study::scenarios_statement(study)},
-          {"stopping", study::stopping_statement(study)},
-          {"assumptions", assumptions_of(study, layout)},
-          {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
-          {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
+  return {
+      {"run_bytes", double(layout.run_bytes({0, layout.shards()}))},
+      {"run_sent_bytes", needs.run},
+      {"shards", layout.shards()},
+      {"rank_state_bytes", needs.state / ranks},
+      {"rank_histogram_bytes", needs.only_on_disk / ranks},
+      {"rank_moments_bytes", needs.moments_state / ranks},
+      {"moments_log_bytes_per_run", needs.moments_log},
+      {"rank_overflow_bytes", overflow * memory.markers(primaries)},
+      {"rank_least_memory_bytes", std::ceil(memory.least(primaries))},
+      {"rank_full_speed_memory_bytes",
+       std::ceil(memory.for_full_speed(primaries, overflow, threads))},
+      {"rank_full_staging_bytes", needs.staging / ranks},
+      {"rank_staging_bytes", uint64_t(staging(ranks))},
+      {"rank_most_memory_bytes", most_memory(ranks)},
+      {"rank_failover_memory_bytes", most_memory(but_one)},
+      {"rank_host_loss_memory_bytes", most_memory(study::left_by_a_host(ranks))},
+      {"rank_disk_bytes", disk(ranks, ample.log_ratio)},
+      {"rank_retry_disk_bytes", disk(ranks, ample.log_ratio, overflow)},
+      {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
+      {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
+      {"rank_handoff_bytes", ample.handoffs},
+      {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
+      {"solver_ranks", solver_ranks},
+      {"solver_rank_memory_bytes", needs.run / senders},
+      {"flows", std::accumulate(flows.begin(), flows.end(), uint64_t{0}) * at_once},
+      {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
+      {"duration_s", study.runs.count / runs_per_s},
+      {"errors", errors},
+      {"sampling_errors", sampling},
+      {"stated_error", study::error_statement(study, layout)},
+      {"kept_values", study::kept_values_statement(study, layout)},
+      {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
+      {"scenarios", study::scenarios_statement(study)},
+      {"stopping", study::stopping_statement(study)},
+      {"assumptions", assumptions_of(study, layout)},
+      {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
+      {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
 }
 
 void print_sampling_error(const study::Study& study, const json& error) {
@@ -233,11 +235,14 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                {"  flows", "", shown(plan["flows"])},
                {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
   if (plan["rank_histogram_bytes"] > 0) {
-    fmt::print("{}{}", paragraph(fmt::format(
-                         "Fields with absolute_error have no state in memory. A run is sent as up to {}, "
-                         "and the histograms of a rank's own shards take up to {} of its disk. Each run's rounded values stay on that disk "
-                         "until they are counted into those, some hundreds of runs at a time.",
-                         size("run_sent_bytes"), size("rank_histogram_bytes"))), paragraph(plan["assumptions"]));
+    fmt::print("{}{}",
+               paragraph(fmt::format(
+                   "Fields with absolute_error have no state in memory. A run is sent as up to {}, "
+                   "and the histograms of a rank's own shards take up to {} of its disk. Each "
+                   "run's rounded values stay on that disk "
+                   "until they are counted into those, some hundreds of runs at a time.",
+                   size("run_sent_bytes"), size("rank_histogram_bytes"))),
+               paragraph(plan["assumptions"]));
   }
   fmt::print(
       "Solver ranks, {} to a run (--solver-ranks)\n  each keeps up to {} until the "
@@ -259,8 +264,9 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   }
   fmt::print("\n");
   if (!plan["errors"].empty()) {
-  fmt::print("A typical cell's rank error{}, from a trial on normal data\n{}\n",
-             plan["rank_histogram_bytes"] > 0 ? " in the fields without absolute_error" : "", aligned(errors, "  "));
+    fmt::print("A typical cell's rank error{}, from a trial on normal data\n{}\n",
+               plan["rank_histogram_bytes"] > 0 ? " in the fields without absolute_error" : "",
+               aligned(errors, "  "));
   }
   fmt::print("{}", paragraph(plan["stated_error"]));
   if (plan["rank_overflow_bytes"] > 0) {
@@ -284,7 +290,11 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   }
   const std::string problem = plan["why_not_on_this_machine"];
   const std::string doubt = problem.empty() ? plan["disk_warning"] : "";
-  fmt::print("On this machine alone, {}\n{}", !problem.empty() ? problem : doubt.empty() ? "it fits." : "it may fit.", doubt);
+  fmt::print("On this machine alone, {}\n{}",
+             !problem.empty() ? problem
+             : doubt.empty()  ? "it fits."
+                              : "it may fit.",
+             doubt);
   fmt::print("{}", study::descriptor_warning(plan["descriptors"], descriptor_limit()));
 }
 

@@ -17,6 +17,15 @@ void ErrorTally::merge(const ErrorTally& other) {
 
 double ErrorTally::mean() const { return count == 0 ? 0 : 1e-9 * billionths / count; }
 
+void PercentileAccuracy::measure_in_units(double estimate, double exact, ErrorInUnits allowed) {
+  constexpr double kLargestShare = 1000;  // so that the tally's sum cannot overflow
+  const double error = std::abs(estimate - exact);
+  const double most = std::max(allowed.absolute, allowed.relative * std::abs(exact));
+  of_allowed.add(std::min(error / most, kLargestShare));
+  worst_in_units = std::max(worst_in_units, error);
+  outside += error > most;
+}
+
 void PercentileAccuracy::merge(const PercentileAccuracy& other) {
   const bool worse =
       other.bound.worst == bound.worst ? other.worst < worst : other.bound.worst > bound.worst;
@@ -25,6 +34,8 @@ void PercentileAccuracy::merge(const PercentileAccuracy& other) {
   measured.merge(other.measured);
   at_resolution += other.at_resolution;
   outside += other.outside;
+  of_allowed.merge(other.of_allowed);
+  worst_in_units = std::max(worst_in_units, other.worst_in_units);
 }
 
 void AccuracySummary::merge(const AccuracySummary& other) {

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "estimator/binned/error.h"
 #include "platform/base/codec.h"
 
 namespace quorra::estimator {
@@ -37,8 +38,15 @@ struct PercentileAccuracy {
   uint64_t at_resolution = 0;  // how many of the series examined have the bound kAtResolution
   uint64_t outside = 0;        // and how many have a bound beyond the stated error, if there is one
   SeriesPlace worst;           // the first with bound.worst
-  QUORRA_FIELDS(percentile, bound, measured, at_resolution, outside, worst)
+  // For a field that has an error in its own units, of the series that keep their values: the real
+  // error as a share of the one that is allowed, and the largest real error in those units.
+  ErrorTally of_allowed;
+  double worst_in_units = 0;
+  QUORRA_FIELDS(percentile, bound, measured, at_resolution, outside, worst, of_allowed,
+                worst_in_units)
 
+  // Counts one such series, also in `outside` if it is too far off.
+  void measure_in_units(double estimate, double exact, ErrorInUnits allowed);
   void merge(const PercentileAccuracy& other);
 };
 

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cfloat>
 #include <cmath>
 
+#include "estimator/binned/scale.h"
 #include "estimator/binned/shape.h"
 #include "estimator/estimator.h"
 #include "estimator/kept_series.h"
@@ -73,7 +75,8 @@ class ResidentCosts : public FieldCosts {
       const uint32_t alike = (field_.steps - step + phases - 1) / phases;
       rounds.push_back({of_scenario().next_round(step, counted) - counted, alike * (bytes - sums)});
       if (field_.moments)
-        rounds.push_back({estimator::moments::next_settling(step, counted) - counted, alike * sums});
+        rounds.push_back(
+            {estimator::moments::next_settling(step, counted) - counted, alike * sums});
     }
     return field_.steps * bytes;
   }
@@ -151,7 +154,8 @@ class BinnedCosts final : public FieldCosts {
         units_(spec.units),
         wet_share_(spec.wet_share),
         is_range_given_(spec.expected_range.has_value()),
-        range_(spec.expected_range.value_or(ValueRange{0, kErrorsInRange * error_.absolute})) {}
+        range_(spec.expected_range.value_or(
+            ValueRange{0, std::min(kErrorsInRange * error_.absolute, DBL_MAX)})) {}
 
   double resident(uint32_t) const override { return 0; }
 
@@ -180,30 +184,27 @@ class BinnedCosts final : public FieldCosts {
   }
 
   std::string assumption() const override {
-    return fmt::format(
-        "{} lies from {:g} to {}{}, which is about {:.0f} bins, in {}", field_.name, range_.low,
-        with_units(range_.high, units_),
-        is_range_given_ ? "" : " (a guess, since it has no expected_range)", bins(),
-        wet_share_ < 1 ? fmt::format("{:g}% of its cells and steps", 100 * wet_share_)
-                       : "every cell and step");
+    return fmt::format("{} lies from {:g} to {}{}, which is about {:.0f} bins, in {}", field_.name,
+                       range_.low, with_units(range_.high, units_),
+                       is_range_given_ ? "" : " (a guess, since it has no expected_range)", bins(),
+                       wet_share_ < 1
+                           ? fmt::format("{:g}% of its cells and steps", 100 * wet_share_)
+                           : "every cell and step");
   }
 
  private:
   static constexpr double kErrorsInRange = 1000;  // as for 10 m at 1 cm
-  static constexpr double kBinsPerError = 0.6;    // a bin is a little under two errors wide
   static constexpr double kBaseBytes = 0.16;
   static constexpr double kBytesOfSeries = 16;
 
   double wet_series() const { return wet_share_ * series_in(layout_, field_); }
   double widest_code() const { return double(value_bytes(field_.precision)) + kBaseBytes; }
 
-  // From 0 to `value`, with its sign. They widen with the value once the relative error is more.
-  double bins_to(double value) const {
-    const double errors = std::abs(value) / error_.absolute, growth = errors * error_.relative;
-    return std::copysign(
-        kBinsPerError * (growth > 1 ? (1 + std::log(growth)) / error_.relative : errors), value);
+  double bins() const {
+    const estimator::binned::Scale<double> scale({error_, estimator::Precision::kFloat64});
+    const auto bin = [&](double value) { return double(scale.place_of(estimator::to_key(value))); };
+    return std::max(bin(range_.high) - bin(range_.low), 2.0);
   }
-  double bins() const { return std::fmax(bins_to(range_.high) - bins_to(range_.low), 2); }
 
   // Of one series. Each block of 32 counts has a byte for their width, which allows for a count of
   // 32 times the mean. If the runs are fewer than the bins, each takes about as much as its value.

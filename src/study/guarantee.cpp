@@ -17,8 +17,13 @@ std::optional<Guarantee> guarantee_in_rank(const Layout& layout) {
   return guarantee_of_estimator(layout.estimator);
 }
 
+const char* estimator_name(const Layout& layout) {
+  return guarantee_in_rank(layout) ? name_of(layout.estimator.kind) : "binned";
+}
+
 Guarantee guarantee_of(const Layout& layout, const Field& field) {
-  return field.error ? Guarantee{.in_units = field.error} : guarantee_of_estimator(layout.estimator);
+  return field.error ? Guarantee{.in_units = field.error}
+                     : guarantee_of_estimator(layout.estimator);
 }
 
 }  // namespace quorra::study

@@ -19,4 +19,7 @@ struct Guarantee {
 std::optional<Guarantee> guarantee_in_rank(const Layout& layout);
 Guarantee guarantee_of(const Layout& layout, const Field& field);
 
+// For a reader's labels: that of the fields which have no error in their own units, or "binned".
+const char* estimator_name(const Layout& layout);
+
 }  // namespace quorra::study

@@ -5,17 +5,48 @@
 #include <cmath>
 
 #include "estimator/stated/promise.h"
+#include "study/guarantee.h"
 
 namespace quorra::study {
 
-std::string error_statement(const Layout& layout, uint32_t counted) {
+namespace {
+
+std::string describe_error(estimator::ErrorInUnits error, const std::string& units) {
+  const std::string absolute = with_units(error.absolute, units);
+  if (error.relative == 0) return absolute;
+  return fmt::format("{} or {:g}% (whichever is more)", absolute, 100 * error.relative);
+}
+
+}  // namespace
+
+std::string error_statement(const Study& study, const Layout& layout, uint32_t counted) {
+  std::vector<std::string> errors;
+  for (const FieldSpec& field : study.fields) {
+    if (const auto error = guarantee_of(layout, field).in_units)
+      errors.push_back(fmt::format("{} for {}", describe_error(*error, field.units), field.name));
+  }
+  std::string in_rank = rank_error_statement(layout, counted);
+  if (errors.empty()) return in_rank;
+  return fmt::format(
+      "Every percentile is within this much of the exact percentile of the runs that are counted: "
+      "{}. This holds in every cell and step, at every epoch, for any values in any order, once "
+      "each is rounded to its field's precision.{}{}",
+      fmt::join(errors, "; "), in_rank.empty() ? "" : " The rest is about the other fields. ",
+      in_rank);
+}
+
+std::string rank_error_statement(const Layout& layout, uint32_t counted) {
+  const std::optional<Guarantee> guarantee = guarantee_in_rank(layout);
+  if (!guarantee) return "";
   const estimator::EstimatorSpec& spec = layout.estimator;
-  if (spec.kind == estimator::EstimatorKind::kCompact &&
-      !std::ranges::all_of(layout.fields, &Field::keep_values)) {
+  const auto is_better = [&](const Field& field) {
+    return field.keep_values || guarantee_of(layout, field).is_bounded;
+  };
+  if (!std::ranges::all_of(layout.fields, is_better)) {
     return "The compact estimator guarantees nothing of an estimate, but that it lies between the "
            "least and the greatest value.";
   }
-  if (spec.kind != estimator::EstimatorKind::kStated) {
+  if (!guarantee->is_chosen()) {
     return "No error was chosen in advance. The estimate in each cell and step is within its own "
            "bound, its rank error, of the exact percentile of the runs that are counted.";
   }

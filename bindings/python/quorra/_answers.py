@@ -103,6 +103,8 @@ def _study(study: Any) -> bool:
         low_is_worse=_one_of(True, False),
         compare_with=_optional(_text),
         tolerance=_optional(_real(0)),
+        absolute_error=_optional(_real(0)),
+        relative_error=_optional(_real(0)),
         gauges=_list(_whole(0, _MOST_CELLS)),
         gauge_names=_list(_text),
     )

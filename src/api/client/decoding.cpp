@@ -205,7 +205,10 @@ void check_accuracy(const json& accuracy) {
   for (const json& field : object(accuracy, "fields")) {
     flag(field, "guaranteed");
     whole(field, "series", UINT64_MAX);
+    const bool is_in_units = field.contains("absolute_error");
+    if (is_in_units) text(field, "units");
     for (const json& figures : list(field, "percentiles")) {
+      if (is_in_units) object(figures, "measured_in_units");
       real(figures, "percentile", 100);
       object(figures, "bound");
       whole(figures, "worst_cell", UINT64_MAX);

@@ -1,6 +1,7 @@
 #include "api/export/netcdf_writer.h"
 
 #include "api/export/checked_chunks.h"
+#include "study/guarantee.h"
 
 namespace quorra::api {
 
@@ -240,7 +241,7 @@ void NetcdfWriter::put_identity(const Contents& contents) {
   put_text(NC_GLOBAL, "made_from", contents.identity.made_from);
   put_text(NC_GLOBAL, "bookmark", contents.identity.bookmark);
   put_text(NC_GLOBAL, "basis", contents.basis);
-  put_text(NC_GLOBAL, "estimator", estimator::name_of(study.estimator.kind));
+  put_text(NC_GLOBAL, "estimator", study::estimator_name(contents.layout));
   put_text(NC_GLOBAL, "comment",
            !study.weights.sets.empty()
                ? "With weights, the percentile p is the lowest value that "

@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "api/service/routes.h"
 #include "estimator/accuracy.h"
+#include "study/guarantee.h"
 #include "study/statement.h"
 
 namespace quorra::api {
@@ -11,8 +14,9 @@ constexpr uint64_t kSeriesInPart = 1 << 18;
 
 Json summary_json(const estimator::AccuracySummary& summary) {
   Json percentiles = Json::array();
-  for (const auto& [percentile, bound, measured, at_resolution, outside, worst] :
-       summary.percentiles) {
+  for (const estimator::PercentileAccuracy& one : summary.percentiles) {
+    const auto& [percentile, bound, measured, at_resolution, outside, worst, of_allowed,
+                 worst_in_units] = one;
     // Where every series is counted apart, 0 would read as a perfect bound.
     const bool none_left = bound.count == 0 && at_resolution > 0;
     percentiles.push_back(
@@ -33,6 +37,34 @@ Json summary_json(const estimator::AccuracySummary& summary) {
           {"overflowed_series", summary.overflowed_series},
           {"broken_intervals", summary.broken_intervals},
           {"percentiles", percentiles}};
+}
+
+// Its ranks are left out, since they can be far off where the runs differ by less than its error.
+Json summary_in_units(const estimator::AccuracySummary& summary, estimator::ErrorInUnits error,
+                      const std::string& units) {
+  Json json = summary_json(summary);
+  json.update(
+      {{"absolute_error", error.absolute}, {"relative_error", error.relative}, {"units", units}});
+  for (size_t i = 0; const estimator::PercentileAccuracy& one : summary.percentiles) {
+    json["percentiles"][i++].update(
+        {{"bound", {{"worst", nullptr}, {"mean", nullptr}}},
+         {"measured", {{"worst", nullptr}, {"mean", nullptr}, {"series", one.of_allowed.count}}},
+         {"measured_in_units",
+          {{"worst", one.worst_in_units},
+           {"worst_share", one.of_allowed.worst},
+           {"mean_share", one.of_allowed.mean()}}}});
+  }
+  return json;
+}
+
+void leave_out_ranks(estimator::AccuracySummary& summary) {
+  summary.unresolved_series = 0;
+  for (estimator::PercentileAccuracy& one : summary.percentiles) {
+    one = {.percentile = one.percentile,
+           .outside = one.outside,
+           .of_allowed = one.of_allowed,
+           .worst_in_units = one.worst_in_units};
+  }
 }
 
 void add_warnings(const std::string& field, const estimator::AccuracySummary& summary,
@@ -77,7 +109,8 @@ void leave_out_errors(estimator::AccuracySummary& summary) {
 class AccuracyQuery final : public Query {
  public:
   AccuracyQuery(const StudyInfo& study_info, const Call& call)
-      : layout_(study_info.layout),
+      : study_(study_info.latest()),
+        layout_(study_info.layout),
         stride_(call.number("stride", UINT32_MAX).value_or(1)),
         summaries_(layout_.fields.size()) {
     if (stride_ == 0) throw http::Error(400, "a stride of 0 examines nothing. Use 1 or more.");
@@ -99,8 +132,10 @@ class AccuracyQuery final : public Query {
         const uint64_t series = cells / stride_ + estimator::kTileCells;
         if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {
           fields_.push_back(layout_.field_of(slab));
+          // Only a field's sample can show its error in units, so its other series are not read.
           const estimator::AccuracyQuestion question = {
-              stride_, snapshot.rounded_fields.contains(fields_.back())};
+              error_in_units(fields_.back()) ? UINT32_MAX : stride_,
+              snapshot.rounded_fields.contains(fields_.back())};
           parts.push_back({.shard = shard, .field = fields_.back(), .question = question});
         }
         parts.back().steps.push_back(step);
@@ -121,7 +156,13 @@ class AccuracyQuery final : public Query {
     for (size_t field = 0; field < summaries_.size(); ++field) {
       const std::string& name = layout_.fields[field].name;
       if (layout_.fields[field].keep_values) leave_out_errors(summaries_[field]);
-      report_["fields"][name] = summary_json(summaries_[field]);
+      if (const auto error = error_in_units(field)) {
+        leave_out_ranks(summaries_[field]);
+        report_["fields"][name] =
+            summary_in_units(summaries_[field], *error, study_->fields[field].units);
+      } else {
+        report_["fields"][name] = summary_json(summaries_[field]);
+      }
       add_warnings(name, summaries_[field], report_["warnings"]);
     }
     add_verdict();
@@ -129,6 +170,24 @@ class AccuracyQuery final : public Query {
   }
 
  private:
+  std::optional<estimator::ErrorInUnits> error_in_units(size_t field) const {
+    return study::guarantee_of(layout_, layout_.fields[field]).in_units;
+  }
+
+  // Empty if no such field has a sampled series.
+  std::string verdict_in_units() const {
+    estimator::ErrorTally all;
+    for (const estimator::AccuracySummary& summary : summaries_) {
+      for (const estimator::PercentileAccuracy& one : summary.percentiles)
+        all.merge(one.of_allowed);
+    }
+    if (all.count == 0) return "";
+    return fmt::format(
+        "In the fields with an absolute_error, {} percentiles were compared with the exact ones, "
+        "and the worst was off by {:.0f}% of its stated error.",
+        all.count, std::ceil(100 * all.worst));
+  }
+
   // Of all fields, for each percentile.
   std::string worst_cells() const {
     std::vector<std::string> each;
@@ -158,7 +217,7 @@ class AccuracyQuery final : public Query {
       for (const estimator::PercentileAccuracy& one : summary.percentiles) outside += one.outside;
     }
     const uint32_t runs = report_["runs"].get<uint32_t>() / layout_.scenarios.count();
-    std::string statement = study::error_statement(layout_, runs), verdict;
+    std::string statement = study::error_statement(*study_, layout_, runs), verdict;
     if (layout_.scenarios.count() > 1)
       statement += " That holds for each scenario's runs by themselves.";
     for (const study::Field& field : layout_.fields) {
@@ -166,20 +225,27 @@ class AccuracyQuery final : public Query {
         statement += fmt::format(" The maps of {} are exact: its values are kept.", field.name);
     }
     if (!weights_statement_.empty()) statement += " " + weights_statement_;
-    const std::string worst = stride_ == 1 && report_["runs"] > 0 ? worst_cells() : "";
-    if (layout_.estimator.kind != estimator::EstimatorKind::kStated) {
-      statement += worst;
-    } else if (outside > 0) {
+    const std::optional<study::Guarantee> in_rank = study::guarantee_in_rank(layout_);
+    const bool is_stated_in_rank = in_rank && in_rank->is_chosen();
+    const std::string worst = in_rank && stride_ == 1 && report_["runs"] > 0 ? worst_cells() : "";
+    if (!is_stated_in_rank) statement += worst;
+    if (outside > 0) {
       verdict = fmt::format(
           "{} percentiles of cells and steps are outside the stated error. This is a bug in "
           "Quorra: please report it.{}",
-          outside, worst);
+          outside, is_stated_in_rank ? worst : "");
     } else if (stride_ == 1) {
-      verdict = "Every cell is within the stated error." + worst;
+      verdict = verdict_in_units();
+      if (is_stated_in_rank) {
+        verdict += verdict.empty() ? "Every cell is within the stated error."
+                                   : " Every cell of the other fields is within the stated error.";
+        verdict += worst;
+      }
     }
     report_.update({{"statement", statement}, {"verdict", verdict}, {"outside", outside}});
   }
 
+  const std::shared_ptr<const study::Study> study_;
   const study::Layout& layout_;
   const uint32_t stride_;
   std::vector<estimator::AccuracySummary> summaries_;

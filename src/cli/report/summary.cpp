@@ -21,6 +21,36 @@ std::string remark_on(const json& attempts) {
   return "";
 }
 
+// Empty unless a field has an error in its own units.
+std::string errors_in_units(const json& accuracy) {
+  Table table = {{"", "", "guaranteed", "measured", "share of the guarantee"},
+                 {"field", "percentile", "", "worst", "worst, typical"}};
+  uint64_t measured_series = 0;
+  for (const auto& [name, field] : accuracy["fields"].items()) {
+    if (!field.contains("absolute_error")) continue;
+    const std::string units =
+        field["units"] == "" || field["units"] == "1" ? "" : " " + shown(field["units"]);
+    const json relative = field.value("relative_error", json(0));
+    const std::string stated =
+        shown(field["absolute_error"]) + units + (relative == 0 ? "" : " or " + percent(relative));
+    uint64_t series = 0;
+    for (const json& figures : field["percentiles"]) {
+      series = figures["measured"]["series"];
+      json measured = series > 0 ? figures["measured_in_units"] : json();
+      table.push_back({name, shown(figures["percentile"]), stated,
+                       shown(measured["worst"]) + (series > 0 ? units : ""),
+                       percent(measured["worst_share"]) + ", " + percent(measured["mean_share"])});
+    }
+    measured_series += series;
+  }
+  if (table.size() == 2) return "";
+  return fmt::format(
+      "Error in the field's units, against the exact quantiles of these {} runs.\n"
+      "The guarantee is for every cell and step; the measurement, for {} that kept their "
+      "values.\n{}",
+      shown(accuracy["runs"]), measured_series, aligned(table, "  "));
+}
+
 }  // namespace
 
 std::string readable_runs(const json& runs, const std::string& indent) {
@@ -45,6 +75,7 @@ std::string readable_accuracy(const json& accuracy) {
   uint64_t measured_series = 0;
   std::string notes;
   for (const auto& [name, field] : accuracy["fields"].items()) {
+    if (field.contains("absolute_error")) continue;
     uint64_t series = 0;
     for (const json& figures : field["percentiles"]) {
       json bound = field["guaranteed"] == true ? figures["bound"] : json();
@@ -65,10 +96,12 @@ std::string readable_accuracy(const json& accuracy) {
     measured_series += series;
   }
   for (const json& warning : accuracy["warnings"]) notes += "warning: " + shown(warning) + "\n";
+  const std::string in_units = errors_in_units(accuracy);
+  if (!in_units.empty() && table.size() == 2) return in_units + notes;
   return fmt::format(
-      "Rank error against the exact quantiles of these {} runs (1% is one percentile point).\n"
+      "{}Rank error against the exact quantiles of these {} runs (1% is one percentile point).\n"
       "The bounds are over {}; the measurement, over {} that kept their values.\n{}{}",
-      shown(accuracy["runs"]),
+      in_units.empty() ? "" : in_units + "\n", shown(accuracy["runs"]),
       accuracy["stride"] == 1 ? "every cell and step" : "a sample of the cells", measured_series,
       aligned(table, "  "), notes);
 }

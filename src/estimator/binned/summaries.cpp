@@ -42,6 +42,7 @@ class FieldSummaries final : public Summaries {
  public:
   explicit FieldSummaries(const Spec& spec)
       : options_(spec.options),
+        error_(spec.error),
         scale_(spec),
         dry_(to_value<Real>(scale_.dry())),
         dry_place_(scale_.place_of(scale_.dry())),
@@ -158,8 +159,10 @@ class FieldSummaries final : public Summaries {
       for (size_t i = 0; i < statistics.size(); ++i) {
         const auto [estimate, lower, upper, bound] = statistics[i]->read(histogram);
         if (examined) tally_bound(bound, place, summary.percentiles[i]);
-        if (series != kept.end())
-          tally_measured(series->values, estimate, lower, upper, i, summary);
+        if (series == kept.end()) continue;
+        tally_measured(series->values, estimate, lower, upper, i, summary);
+        summary.percentiles[i].measure_in_units(
+            estimate, exact_quantile(series->values, options_.percentiles[i]), error_);
       }
     };
     for_each_histogram(history, StepSet().set(step), cells, tally, [](auto&&...) {});
@@ -248,6 +251,7 @@ class FieldSummaries final : public Summaries {
   }
 
   EstimatorSpec options_;
+  ErrorInUnits error_;
   Scale<Real> scale_;
   Real dry_;
   Code dry_place_;

@@ -109,11 +109,17 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
     const double planned = planned_markers(layout, field, runs);
     const double awake = awake_share(study, layout, field);
     const auto costs = costs_of(layout, field, &study);
-    const double logged = costs->logged_as_sent() * std::min<double>(runs, kUsualLogRatio * kRunsWorthAState);
+    const double logged =
+        costs->logged_as_sent() * std::min<double>(runs, kUsualLogRatio * kRunsWorthAState);
     cells_.push_back({costs->resident(runs) / cells, (1 - awake) * planned / cells,
-                      awake * planned / cells, growth / cells, awake * overflow / cells, costs->sent() / cells, (costs->most_sent() - costs->sent()) / cells, costs->logged_as_sent() / cells, (costs->only_on_disk(runs) + logged) / cells});
+                      awake * planned / cells, growth / cells, awake * overflow / cells,
+                      costs->sent() / cells, (costs->most_sent() - costs->sent()) / cells,
+                      costs->logged_as_sent() / cells,
+                      (costs->only_on_disk(runs) + logged) / cells});
     widest_state_ = std::max(widest_state_, cells_.back().state * place.shard_cells / field.steps);
-    if (cells_.back().state > 0) widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
+    if (cells_.back().state > 0)
+      widest_slab_ =
+          std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
     logs_moments_ |= costs->logged_moments() > 0;
     if (!field.keep_values) continue;
     const double series = double(place.shard_cells) * field.steps;
@@ -150,8 +156,8 @@ void MemoryPlan::add(Load& load, ShardRange shards) const {
     const double slabs = std::ceil(cells / place.shard_cells) * field.steps;
     const double coded_runs = std::min(draws_, kMostCodedRuns);
     if (each.state > 0) {
-    load.bookkeeping += slabs * layout_.scenarios.count() * (field.moments ? 2 : 1) *
-                        (kBookkeepingOfSlab + coded_runs * kBookkeepingOfCodedRun);
+      load.bookkeeping += slabs * layout_.scenarios.count() * (field.moments ? 2 : 1) *
+                          (kBookkeepingOfSlab + coded_runs * kBookkeepingOfCodedRun);
     }
     load.slot += slabs * kBookkeepingOfStagedSlab;
     run += cells * each.sent;
@@ -228,12 +234,14 @@ double MemoryPlan::buffered_staging(uint32_t primaries) const {
 
 // As primary and as backup.
 double MemoryPlan::worst_records_of_run(const Load& load) const {
-  return study_.server.replicas * (kWorstRecordGrowth * load.slot + load.kept) * (logs_moments_ ? 2 : 1);
+  return study_.server.replicas * (kWorstRecordGrowth * load.slot + load.kept) *
+         (logs_moments_ ? 2 : 1);
 }
 
 // Of one epoch.
 double MemoryPlan::records(const Load& load, double staging) const {
-  const double usual = study_.server.replicas * usual_record_share(load.slot, load.logged_as_sent, load.kept);
+  const double usual =
+      study_.server.replicas * usual_record_share(load.slot, load.logged_as_sent, load.kept);
   const double worst = worst_records_of_run(load);
   const double buffered = buffered_staging(primaries_among(study_.server.ranks));
   return std::max({std::min(staging, buffered) * usual, worst,

@@ -70,8 +70,8 @@ class MemoryPlan {
     double growth = 0;       // and of that, what is due to an extension
     double overflow = 0;     // what retries may add
     double run = 0;
-    double kept = 0;  // of one run
-    double beyond_sent = 0;  // likewise
+    double kept = 0;            // of one run
+    double beyond_sent = 0;     // likewise
     double logged_as_sent = 0;  // likewise
     double on_disk = 0;
     double slot = 0;

@@ -103,13 +103,16 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
       needs.shards, std::ceil(double(needs.shards) * study.server.replicas / ranks));
   const double part = copies / needs.shards;
   const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
-  const double record_share = usual_record_share(needs.run, needs.logged_as_sent, needs.kept_of_run);
+  const double record_share =
+      usual_record_share(needs.run, needs.logged_as_sent, needs.kept_of_run);
   const double checkpoints = copies + std::min(copies, kCheckpointsUnderWay);
   const double files = checkpoints * checkpoint_bytes(needs) +
                        copies * mean_log(log_ratio, copies) * shard +
                        part * kEpochsUntilTruncation * record_share * epoch;
   const double kept = within_kept_disk(study, part * needs.kept);
-  return std::min(files, kept + part * (needs.log + needs.state + needs.overflow + needs.only_on_disk)) + kept;
+  return std::min(files,
+                  kept + part * (needs.log + needs.state + needs.overflow + needs.only_on_disk)) +
+         kept;
 }
 
 double least_log_ratio(const Study& study) {
@@ -212,11 +215,13 @@ static double least_disk(const Study& study, const Needs& needs, Share share) {
          shard_files_of_rank(study, without_overflow(needs), share.all, least_log_ratio(study));
 }
 
-std::string disk_warning(const Study& study, const Needs& needs, const Machine& machine, Share share) {
+std::string disk_warning(const Study& study, const Needs& needs, const Machine& machine,
+                         Share share) {
   const double most = least_disk(study, needs, share);
   if (needs.only_on_disk == 0 || most <= machine.free_disk) return "";
   return fmt::format(
-      "warning: the {} ranks on this machine may need up to {} of disk, and {} is free.\n  The data "
+      "warning: the {} ranks on this machine may need up to {} of disk, and {} is free.\n  The "
+      "data "
       "decides how much the fields with absolute_error take. If the disk fills, the study waits "
       "and loses nothing.\n  Give their expected_range and wet_share, allow larger errors, or "
       "name a larger disk with --data-dir.\n",

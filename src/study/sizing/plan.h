@@ -81,7 +81,8 @@ size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t sol
 std::string descriptor_warning(size_t needed, size_t limit);
 
 // What to tell the user if the binned fields may not fit; otherwise empty.
-std::string disk_warning(const Study& study, const Needs& needs, const Machine& machine, Share share);
+std::string disk_warning(const Study& study, const Needs& needs, const Machine& machine,
+                         Share share);
 
 // Each throws a UserError that names the settings to change.
 // Binned fields may take next to nothing, so this leaves them out.

@@ -1,6 +1,11 @@
 // The error that the maps keep to, and once the study has ended, the verdict on every cell.
 import { byId, fill, html, note } from "../dom.js";
-import { counted, upperBound } from "../numbers.js";
+import { counted, figure, upperBound } from "../numbers.js";
+
+function errorInUnits({ name, units, absolute_error: absolute, relative_error: relative }) {
+  const share = relative ? ` or ${figure(100 * relative)}%` : "";
+  return `±${`${figure(absolute)} ${units}`.trim()}${share} in ${name}`;
+}
 
 export class StatedErrorPanel {
   #api;
@@ -13,9 +18,12 @@ export class StatedErrorPanel {
   show(study, { statement, verdict, outside, runs } = { statement: study.error_statement }) {
     const { stated_error: stated, percentiles } = study;
     const each = (one, i) => `±${upperBound(stated.points[i], 3)} at p${one}`;
-    const summary = stated
-      ? `Stated error, in percentile points: ${percentiles.map(each).join(", ")}`
-      : "No error was chosen in advance";
+    const inUnits = study.fields.filter((field) => field.absolute_error).map(errorInUnits);
+    const errors = [
+      inUnits.length > 0 && `Stated error: ${inUnits.join(", ")}`,
+      stated && `Stated error, in percentile points: ${percentiles.map(each).join(", ")}`,
+    ];
+    const summary = errors.filter(Boolean).join(". ") || "No error was chosen in advance";
     const panel = byId("stated-error");
     fill(
       panel,

@@ -241,6 +241,16 @@ TEST_P(BinnedField, KeepsItsGaugesAndSampleExactlyAndJudgesItselfByThem) {
   const std::vector<double> median = study.map(kStep, {{{Kind::kPercentile, 50}}});
   const PercentileAccuracy& of_median = accuracy.percentiles[2];
   EXPECT_EQ(of_median.measured.count, kept.size());
+  double worst = 0;
+  for (auto [cell, values] : kept) {
+    std::ranges::sort(values);
+    worst = std::max(worst,
+                     std::abs(median[cell - CodedStudy::kFirstCell] - exact_quantile(values, 50)));
+  }
+  EXPECT_EQ(of_median.worst_in_units, worst);
+  EXPECT_EQ(of_median.of_allowed.count, kept.size());
+  EXPECT_LE(of_median.of_allowed.worst, 1);
+  EXPECT_EQ(of_median.outside, 0);
   EXPECT_EQ(of_median.bound.count, accuracy.series);
   EXPECT_EQ(of_median.worst.step, CodedStudy::kFirstStep + kStep);
   EXPECT_EQ(of_median.bound.worst,
@@ -326,6 +336,19 @@ TEST(Summaries, CountMillionsOfRuns) {
     summaries.push_back(counted[0]);
     EXPECT_EQ(summaries.back(), summaries.front());
   }
+}
+
+TEST(Summaries, AnEstimateIsOutsideOnlyIfItMissesTheLargerOfTheTwoErrors) {
+  PercentileAccuracy accuracy, merged;
+  accuracy.measure_in_units(1.25, 1, {0.5, 0.125});
+  accuracy.measure_in_units(-72, -64, {0.5, 0.125});
+  EXPECT_EQ(accuracy.outside, 0);
+  accuracy.measure_in_units(0.75, 0, {0.5, 0.125});
+  merged.merge(accuracy);
+  EXPECT_EQ(merged.outside, 1);
+  EXPECT_EQ(merged.worst_in_units, 8);
+  EXPECT_EQ(merged.of_allowed.worst, 1.5);
+  EXPECT_DOUBLE_EQ(merged.of_allowed.mean(), 1);
 }
 
 TEST(Summaries, RefuseQuestionsThatMakeNoSense) {
