@@ -240,12 +240,13 @@ double MemoryPlan::worst_records_of_run(const Load& load) const {
 
 // Of one epoch.
 double MemoryPlan::records(const Load& load, double staging) const {
-  const double usual =
-      study_.server.replicas * usual_record_share(load.slot, load.logged_as_sent, load.kept);
   const double worst = worst_records_of_run(load);
   const double buffered = buffered_staging(primaries_among(study_.server.ranks));
-  return std::max({std::min(staging, buffered) * usual, worst,
-                   std::min(kLeastRecordBytes, kMostRunsInEpoch * worst)});
+  const double batch = std::min(staging, buffered);
+  // Codes are cut into epochs by their size, which is for a rank that has only its own shards.
+  const double in_epoch = std::min(2 * kMostEpochBytes / batch, 1.0) * load.logged_as_sent;
+  const double usual = study_.server.replicas * usual_record_share(load.slot, in_epoch, load.kept);
+  return std::max({batch * usual, worst, std::min(kLeastRecordBytes, kMostRunsInEpoch * worst)});
 }
 
 // The primary also keeps the codes of the runs that it has classified.

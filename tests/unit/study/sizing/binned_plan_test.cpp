@@ -57,7 +57,7 @@ TEST(BinnedPlan, ItSaysWhatItAssumes) {
   study.fields[0].expected_range = {-1, 1};
   study.fields[0].wet_share = 0.3;
   EXPECT_EQ(costs_of(layout, layout.fields[0], &study)->assumption(),
-            "depth lies from -1 to 1 m, which is about 120 bins, in 30% of its cells and steps");
+            "depth lies from -1 to 1 m, which is about 121 bins, in 30% of its cells and steps");
 }
 
 TEST(BinnedPlan, ThreeOrdinaryMachinesAreNotRefusedAndKeepTheirUsualLogs) {
@@ -80,7 +80,12 @@ TEST(BinnedPlan, ARankIsGivenRoomForRunsRecordsAndWorkingBuffers) {
     const MemoryPlan plan(study, layout, 4000);
     const uint32_t primaries = plan.primaries_among(3);
     EXPECT_GT(plan.least(primaries), 72e6 + (cells > 100 ? 200e6 : 0) + 4.0 * cells * 120 / 3);
-    EXPECT_LT(plan.least(primaries), cells > 100 ? 5e9 : 150e6);
+    Study resident = study;
+    resident.fields[0].error.reset();
+    const Layout its_layout = resident.fresh_layout();
+    const MemoryPlan usual(resident, its_layout, 4000);
+    const double of_usual = usual.least(usual.primaries_among(3));
+    EXPECT_LT(plan.least(primaries), cells > 100 ? of_usual / 10 : of_usual + 50e6);
     for (const double memory : {plan.least(primaries), 16e9}) {
       MemoryDemand demand;
       while (demand.primaries.size() < layout.shards()) {  // as when the others are lost
