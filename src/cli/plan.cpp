@@ -163,6 +163,7 @@ json plan_of(const study::Study& study, const Options& options) {
       {"solver_rank_memory_bytes", needs.run / senders},
       {"flows", std::accumulate(flows.begin(), flows.end(), uint64_t{0}) * at_once},
       {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
+      {"run_inodes", inodes_of_runs(study.runs)},
       {"duration_s", study.runs.count / runs_per_s},
       {"errors", errors},
       {"sampling_errors", sampling},
