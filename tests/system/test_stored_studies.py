@@ -103,6 +103,8 @@ def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
 ) -> None:
     first = hosts[0]
     stored = xarray.load_dataset(tmp_path / "served.nc")
+    if "run_order" in stored.variables:  # before format 12, a file's runs were in that order
+        stored = stored.sortby("run_order")
     assert sorted(stored["run"].values) == list(range(STORED_RUNS))
 
     start(hosts)
@@ -175,7 +177,7 @@ def only(pattern: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize("hosts", chosen.values(), ids=chosen, indirect=True)
 
 
-@only("bracketed-stopped.*")
+@only("format-*[7890]/bracketed-stopped.*")  # the maps of format 12 are this release's
 def test_the_maps_of_an_earlier_release_are_out_of_date(
     hosts: list[Cluster], tmp_path: Path
 ) -> None:
