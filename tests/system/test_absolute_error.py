@@ -1,6 +1,6 @@
 """A field with `absolute_error` keeps that error on real servers, whatever they go through."""
 
-from typing import Any
+from typing import Any, Iterable
 
 import numpy as np
 import pytest
@@ -47,8 +47,8 @@ def exact(values: Array, percentiles: Any) -> Array:
     return np.sort(values, axis=0)[np.maximum(ranks, 1) - 1].astype(float)
 
 
-def assert_within_error(estimate: Array, lower: Array, upper: Array, right: Array) -> None:
-    estimate, lower, upper = (np.reshape(each, right.shape) for each in (estimate, lower, upper))
+def assert_within_error(planes: Iterable[Array], right: Array) -> None:
+    estimate, lower, upper = (np.reshape(plane, right.shape) for plane in planes)
     assert abs(estimate - right).max() <= ERROR
     assert ((lower <= right) & (right <= upper)).all()
     assert (upper.astype(float) - lower).max() <= 2 * ERROR
@@ -57,7 +57,7 @@ def assert_within_error(estimate: Array, lower: Array, upper: Array, right: Arra
 
 def check(maps: xarray.Dataset, values: Array) -> None:
     right = exact(values, maps.percentile.values)
-    assert_within_error(maps.depth.values, maps.depth_lower.values, maps.depth_upper.values, right)
+    assert_within_error([maps[f"depth{plane}"].values for plane in ("", "_lower", "_upper")], right)
 
 
 def has_compacted(cluster: Cluster) -> bool:
@@ -87,8 +87,8 @@ def test_every_reader_gets_maps_within_the_error(make_cluster: MakeCluster, prec
         asked = "p37.3,max,exceed:0.123,exceed:0.7071"
         _, found = api.maps(statistics=asked, planes="estimate,lower,upper", **where)
         found = found.reshape(*found.shape[:3], -1)
-        assert_within_error(*found[0], exact(some, 37.3))
-        assert_within_error(*found[1], exact(some, 100))
+        assert_within_error(found[0], exact(some, 37.3))
+        assert_within_error(found[1], exact(some, 100))
         listed, other = ((some.astype(float) > height).mean(axis=0) for height in (0.123, 0.7071))
         np.testing.assert_allclose(found[2], [listed] * 3, rtol=1e-6)
         assert ((found[3, 1] <= other + 1e-6) & (other - 1e-6 <= found[3, 2])).all()
