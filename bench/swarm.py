@@ -22,7 +22,7 @@ from harness.hosts import HOST, solver_arguments
 from harness.workload import WrongAnswer
 
 MOST_AT_ONCE = 10_000
-IDS_OF_A_RUN = 4  # its threads, and a share of those of the runs that are finishing
+IDS_OF_A_RUN = 5  # its watcher, its threads, and a share of those of the runs that are finishing
 SPARE_IDS = 3000
 
 
