@@ -59,7 +59,8 @@ class Intake {
   std::vector<ShardId> loading_;
   std::vector<ShardId> without_memory_;
   uint64_t loading_version_ = 0;
-  std::optional<Basis> basis_;  // of the last reconcile(), unless a sender has had news since
+  bool is_anyone_waiting_ = false;  // for a slot
+  std::optional<Basis> basis_;      // of the last reconcile(), unless a sender has had news since
 };
 
 }  // namespace quorra::rank

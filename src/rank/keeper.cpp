@@ -75,7 +75,7 @@ void Keeper::write_arrived(Token token) {
     auto& [id, arrival] = *it;
     if (!arrival.run->whole() || std::exchange(arrival.writing, true)) continue;
     runs[id] = arrival.run;
-    if ((bytes += most_bytes(id.shard)) < kBytesWorthAFile) continue;
+    if ((bytes += arrival.bytes) < kBytesWorthAFile) continue;
     write(std::exchange(runs, {}));
     bytes = 0;
   }
@@ -220,10 +220,9 @@ void Keeper::drop_unwanted_arrivals() {
   });
 }
 
-uint64_t Keeper::most_bytes(ShardId shard) const {
-  const study::Layout& layout = context_.config.layout;
-  const uint64_t values = layout.run_bytes({shard, shard + 1});
-  return values + most_preface_bytes(layout.slabs(), values);
+uint64_t Keeper::most_bytes(ShardId shard, uint64_t code_bytes) const {
+  const uint64_t values = sizes_.room(shard, code_bytes);
+  return values + most_preface_bytes(context_.config.layout.slabs(), values);
 }
 
 // A handoff goes only once its shard's copies are current, so it must not take the room for those.
@@ -241,11 +240,15 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
   for (const ShardId shard : sender.opening.handoffs) {
     const wire::HandoffId id{sender.opening.token, shard};
     if (kept_.contains(id)) continue;
-    const uint64_t bytes = most_bytes(shard);
+    const uint64_t codes = sizes_.most_codes(shard, sender.opening),
+                   bytes = most_bytes(shard, codes);
+    largest_asked_ = std::max(largest_asked_, bytes);
     if (!arrivals_.contains(id) && wanted(id) && has_disk_for(bytes) &&
         (arrivals_.empty() || arriving_bytes_ + bytes <= memory)) {
-      arrivals_[id] = {++last_serial_, std::make_shared<StagedRun>(context_.config.layout, id.token,
-                                                                   std::vector{shard})};
+      arrivals_[id] = {
+          ++last_serial_,
+          std::make_shared<StagedRun>(context_.config.layout, id.token, std::vector{shard}), bytes};
+      arrivals_[id].run->limit_codes(0, codes);
       arriving_bytes_ += bytes;
     }
     if (const auto arrival = arrivals_.find(id); arrival != arrivals_.end()) {
@@ -269,7 +272,7 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
   drop_unwanted_arrivals();
   file_bytes_ = arriving_bytes_ = 0;
   for (const auto& [id, extent] : kept_) file_bytes_ += extent.bytes;
-  for (const auto& [id, arrival] : arrivals_) arriving_bytes_ += most_bytes(id.shard);
+  for (const auto& [id, arrival] : arrivals_) arriving_bytes_ += arrival.bytes;
   for (auto& [channel_id, sender] : senders_) grant(channel_id, sender);
 
   // If it reopened whenever a little was freed, a shard could stay a whole budget behind for ever.
@@ -278,7 +281,7 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
     return !attempt || !attempt->open();
   };
   shut_ =
-      !has_disk_for(most_bytes(0)) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
+      !has_disk_for(largest_asked_) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
   context_.stats.handoff_bytes = file_bytes_ + arriving_bytes_;
   scrub_next();
   retry_unreadable(caught_up);

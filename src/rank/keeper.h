@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/wire/inbound_channels.h"
+#include "protocol/wire/run_sizes.h"
 #include "rank/context.h"
 #include "rank/staged_run.h"
 #include "rank/store/handoff_files.h"
@@ -46,7 +47,8 @@ class Keeper {
   struct Arrival {
     uint64_t serial = 0;
     std::shared_ptr<StagedRun> run;
-    Time offered_at;  // when a sender last had it on its list
+    uint64_t bytes = 0;  // at most
+    Time offered_at;     // when a sender last had it on its list
     bool writing = false;
   };
 
@@ -57,7 +59,7 @@ class Keeper {
 
   using Runs = std::map<wire::HandoffId, std::shared_ptr<StagedRun>>;
 
-  uint64_t most_bytes(ShardId shard) const;
+  uint64_t most_bytes(ShardId shard, uint64_t code_bytes) const;
   bool spent(wire::HandoffId id, bool caught_up) const;
   bool wanted(wire::HandoffId id) const;
   bool has_disk_for(uint64_t bytes) const;
@@ -77,6 +79,8 @@ class Keeper {
 
   RankContext& context_;
   protocol::InboundChannels& inbound_;
+  const protocol::RunSizes sizes_{context_.config.layout};
+  uint64_t largest_asked_ = most_bytes(0, 0);  // of any handoff
   HandoffExtents kept_;
   std::map<std::string, UnreadableFile> unreadable_;
   Time retry_at_;

@@ -45,6 +45,7 @@ struct Shape {
   std::bitset<2> binned;     // the fields that have `error_in_units`
   estimator::ErrorInUnits error_in_units{2};
   bool smooth = false;  // a value differs little from that of the step before
+  bool uneven = false;  // only one run in five is wet in more than the first cells of a shard
   uint32_t runs_worth_a_state = 2;
   uint32_t scenarios = 1;
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start

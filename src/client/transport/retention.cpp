@@ -34,6 +34,19 @@ Buffer gather(Iterator first, Iterator end, size_t first_part, size_t end_part, 
 
 }  // namespace
 
+Retention::Retention(const study::Layout& layout, study::ShardRange block)
+    : layout_(layout), block_(block), most_of_part_(layout.fields.size()) {
+  const protocol::PartFormats formats(layout);
+  for (uint32_t field = 0; field < layout.fields.size(); ++field) {
+    if (!formats.codec(field)) continue;
+    most_code_bytes_.resize(block.end - block.first);
+    for (ShardId shard = block.first; uint64_t & most : most_code_bytes_) {
+      most_of_part_[field].push_back(formats.most_code_bytes(field, shard++));
+      most += most_of_part_[field].back() * layout.fields[field].steps;
+    }
+  }
+}
+
 // The parts move up against each other, so that neighbours can still be sent as one piece.
 void Retention::add(SlabValues slab) {
   thread_local Bytes scratch;
@@ -53,6 +66,11 @@ void Retention::add(SlabValues slab) {
       if (!part.empty() && part.data() != place) std::memmove(place, part.data(), part.size());
       starts.push_back(starts.back() + part.size());
     }
+  }
+  for (size_t part = 0; const uint64_t most : most_of_part_[field]) {
+    const uint64_t size = starts.at(part + 1) - starts[part];
+    QUORRA_CHECK(size <= most);
+    most_code_bytes_[part++] -= most - size;
   }
   bytes_ += slab.values.size();
   KeptSlab& kept = kept_.emplace_back(without_values(slab.slab));

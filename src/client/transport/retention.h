@@ -27,8 +27,7 @@ class Retention {
   };
 
   // `layout` must outlive this object.
-  Retention(const study::Layout& layout, study::ShardRange block)
-      : layout_(layout), block_(block) {}
+  Retention(const study::Layout& layout, study::ShardRange block);
 
   // Rewrites the values where they lie, as a part for each shard.
   void add(SlabValues slab);
@@ -44,6 +43,9 @@ class Retention {
   KeptSlab operator[](uint32_t sequence) const;
   // In memory.
   uint64_t bytes() const { return bytes_; }
+
+  // As in wire::OpenStream. Empty if no field is binned.
+  const std::vector<uint64_t>& most_code_bytes() const { return most_code_bytes_; }
 
   // The size of one slab's parts.
   size_t bytes_of(uint32_t sequence, study::ShardRange shards) const {
@@ -69,6 +71,8 @@ class Retention {
 
   const study::Layout& layout_;
   const study::ShardRange block_;
+  std::vector<std::vector<uint64_t>> most_of_part_;  // as [binned field][shard of the block]
+  std::vector<uint64_t> most_code_bytes_;
   std::deque<Spilled> spilled_;
   std::deque<uint64_t> words_;
   std::shared_ptr<File> file_;

@@ -1,6 +1,7 @@
 #include "client/transport/sender.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "study/timeouts.h"
 
@@ -17,6 +18,10 @@ constexpr Duration kDoubtRoutesAfter = 30s;
 static_assert(kCheckEvery + study::kLongestSolverPause < study::kRankSilence,
               "The leader forgets a complaint about a rank unless it is repeated.");
 
+uint64_t total(const std::vector<uint64_t>& bytes) {
+  return std::accumulate(bytes.begin(), bytes.end(), uint64_t{0});
+}
+
 }  // namespace
 
 Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::Layout& layout,
@@ -31,6 +36,7 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       retention_(layout, options_.block),
       forecast_(loop.now(), steps_, options_.keep_bytes ? 0 : options_.concurrency),
       due_(forecast_.due(loop.now(), false)),
+      announced_codes_(total(retention_.most_code_bytes())),
       flushed_(options_.block.end - options_.block.first),
       routes_version_(routes.version),
       dropper_(loop, [this] { drop_surplus(); }),
@@ -49,11 +55,21 @@ void Sender::add(std::vector<SlabValues> slabs) {
   follow_forecast();
   const Duration remaining = forecast_.remaining(loop_.now());
   const Duration error = std::chrono::abs(loop_.now() + remaining - announced_finish_);
+  const bool has_shrunk = has_shrunk_enough();
   for (auto& [primary, stream] : streams_) {
-    if (error > kCloseEnough + remaining / 4) stream.repeat_opening();
+    if (has_shrunk || error > kCloseEnough + remaining / 4) stream.repeat_opening();
     stream.pump();
   }
   if (spiller_) spiller_->pump();
+}
+
+// The ranks can give others the room that it turns out not to need. A run says so about ten times.
+bool Sender::has_shrunk_enough() {
+  const uint64_t fall = announced_codes_ - total(retention_.most_code_bytes());
+  const uint64_t enough = std::max(announced_codes_ / 4, layout_.run_bytes(options_.block) / 32);
+  if (fall == 0 || (fall < enough && retention_.end() < layout_.slabs())) return false;
+  announced_codes_ -= fall;
+  return true;
 }
 
 void Sender::follow_forecast() {
@@ -102,7 +118,10 @@ void Sender::hand_off(const wire::HandOff& order) {
   }
   std::erase_if(handoffs_, [&](const auto& stream) { return !wanted.contains(stream.first); });
   for (const auto& [keeper, shards] : wanted) {
-    const wire::OpenStream opening{options_.token, options_.block, 0, shards};
+    const wire::OpenStream opening{.token = options_.token,
+                                   .shards = options_.block,
+                                   .handoffs = shards,
+                                   .most_code_bytes = retention_.most_code_bytes()};
     handoffs_.try_emplace({keeper, shards}, loop_, network_, keeper, retention_, false,
                           RankStream::Handlers{.make_opening = [opening] { return opening; },
                                                .on_lost = std::bind_front(&Sender::give_up, this)});
@@ -119,8 +138,11 @@ RankStream::Handlers Sender::primary_handlers() {
   handlers.make_opening = [this] {
     const Duration remaining = forecast_.remaining(loop_.now());
     announced_finish_ = loop_.now() + remaining;
-    return wire::OpenStream{
-        options_.token, options_.block, routes_version_, {}, whole_milliseconds(remaining)};
+    return wire::OpenStream{.token = options_.token,
+                            .shards = options_.block,
+                            .routes_version = routes_version_,
+                            .finishes_in_ms = whole_milliseconds(remaining),
+                            .most_code_bytes = retention_.most_code_bytes()};
   };
   handlers.on_routes = [this](const wire::Routes& routes) {
     if (routes.version > routes_version_) route(routes);

@@ -45,6 +45,7 @@ class Sender {
  private:
   void route(const wire::Routes& routes);
   void follow_forecast();
+  bool has_shrunk_enough();
   void open_streams();
   void hand_off(const wire::HandOff& order);
   RankStream::Handlers primary_handlers();
@@ -69,6 +70,7 @@ class Sender {
   Forecast forecast_;
   bool due_;
   Time announced_finish_;
+  uint64_t announced_codes_;  // the total of the last bound that was sent for its own sake
   std::set<Address> primaries_;
   std::vector<uint32_t> flushed_;  // for each shard of the block
   uint64_t routes_version_;

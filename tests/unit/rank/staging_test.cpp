@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <numeric>
+
+#include "protocol/wire/parts.h"
 
 namespace quorra::rank {
 namespace {
@@ -170,6 +173,79 @@ TEST_F(StagingTest, LongEpochsThatComeAndGoEvictNoRunAfterTheFirst) {
   EXPECT_EQ(own.evictions(), 0);
   while (++next < 140) allot(next, 1);
   EXPECT_EQ(own.staged_bytes(), 10 * layout.run_bytes({0, 2})) << "the slots must come back";
+}
+
+// One shard of a binned field. A test says how large each attempt is, in hundredths of the worst.
+class UnevenStaging : public testing::Test {
+ protected:
+  static study::Layout binned_layout() {
+    study::Layout layout{.places = {{.cells = 1 << 16, .shard_cells = 1 << 16}},
+                         .fields = {{.steps = 1}},
+                         .shard_count = 1};
+    layout.fields[0].error = {.absolute = 0.01};
+    return layout;
+  }
+  void announce(const std::vector<Token>& tokens, uint64_t hundredths) {
+    for (const Token token : tokens)
+      openings[token] = {
+          .token = token, .shards = {0, 1}, .most_code_bytes = {worst * hundredths / 100}};
+  }
+  // Returns the attempts that then have slots.
+  std::vector<Token> allot(Staging::Demand demand) {
+    for (const auto& [token, opening] : openings) demand.openings.push_back(&opening);
+    staging.allot({0}, demand);
+    std::vector<Token> tokens;
+    for (Token token = 1; token < 10; ++token) {
+      if (staging.slot_id(token) != 0) tokens.push_back(token);
+    }
+    return tokens;
+  }
+
+  const study::Layout layout = binned_layout();
+  const uint64_t worst = protocol::RunSizes(layout).most_room(0);
+  Staging staging{layout, worst / 2};
+  std::map<Token, wire::OpenStream> openings;
+};
+
+TEST_F(UnevenStaging, AnAttemptWaitsUntilItIsKnownToFitAndThenTakesOnlyWhatItMayNeed) {
+  EXPECT_THAT(allot({.streaming = {1, 2, 3}}), ElementsAre());
+  announce({1, 2, 3}, 40);
+  EXPECT_THAT(allot({.streaming = {1, 2, 3}}), ElementsAre(1));
+  announce({1, 2, 3}, 10);
+  EXPECT_THAT(allot({.streaming = {1, 2, 3}}), ElementsAre(1, 2, 3));
+  openings.clear();  // their links break
+  EXPECT_THAT(allot({.sealed = {1, 2, 3}}), ElementsAre(1, 2, 3));
+  EXPECT_LT(staging.staged_bytes(), worst * 31 / 100);
+  EXPECT_EQ(staging.evictions(), 0);
+}
+
+TEST_F(UnevenStaging, NoSmallAttemptOvertakesALargeOneThatWaits) {
+  announce({1, 3, 4}, 10), announce({2}, 45);
+  EXPECT_THAT(allot({.sealed = {1, 2, 3}, .streaming = {4}}), ElementsAre(1));
+  EXPECT_THAT(allot({.sealed = {2, 3}, .streaming = {4}, .folded = {1}}), ElementsAre(2));
+}
+
+TEST_F(UnevenStaging, AnAttemptThatIsOverTheWholeBudgetIsStagedAloneUntilItIsFolded) {
+  announce({1, 3}, 10), announce({2}, 100);
+  EXPECT_THAT(allot({.sealed = {1}, .streaming = {3, 2}}), ElementsAre(1, 3));
+  EXPECT_THAT(allot({.sealed = {2}, .streaming = {3}}), ElementsAre(2));
+  EXPECT_THAT(allot({.proposed = {2}, .sealed = {3, 2}}), ElementsAre(2));
+  EXPECT_THAT(allot({.sealed = {3}, .folded = {2}}), ElementsAre(3));
+}
+
+TEST_F(UnevenStaging, MoreCodesThanWereAnnouncedAreRefused) {
+  Bytes part;
+  const std::vector<float> depths(16, 1);
+  const protocol::PartFormats formats(layout);
+  formats.codec(0)->encoder(false)->encode(layout.slab(0, 0), {{{0, 16}}},
+                                           std::as_bytes(std::span(depths)).data(), part);
+  const wire::Values values{{0, 1}, 0, {0}, {uint32_t(part.size())}, {wire::Encoding::kBinned}};
+  openings[1] = {.token = 1, .shards = {0, 1}, .most_code_bytes = {part.size()}};
+  openings[2] = {.token = 2, .shards = {0, 1}, .most_code_bytes = {part.size() - 1}};
+  allot({.sealed = {1, 2}});
+  EXPECT_TRUE(staging.receive(1, values, Buffer::copy_of(part)));
+  EXPECT_THROW(staging.receive(2, values, Buffer::copy_of(part)), CorruptData);
+  EXPECT_LT(staging.usual_share(), 0.01);
 }
 
 TEST_F(StagingTest, OnlyUnbufferedAttemptsMayUseTheWholeBudget) {
