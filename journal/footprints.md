@@ -26,6 +26,20 @@ but a shard's silence would then have two meanings, and takeovers and handoffs w
 A sender shuffles only the present cells of its block. A binned field whose `outside` is its dry value gives just those to the encoder. Any other field is filled one shard at a time,
 and all untouched shards share one sparse part. Such a part still takes five bytes for each 64 cells, so only binned fields follow the footprint entirely.
 
+## What it gains
+
+One Python process sent one step of a footprint of 400,000 cells, of which 20,000 were wet. The table has its CPU time and the growth of its peak memory, from before attach to after finish,
+over three runs of each kind in turn. A whole run's figures include making its ids and values. The machine was busy, and there was one server rank.
+
+| Field | Domain | Footprint: CPU | Memory | Whole run: CPU | Memory |
+|---|---|---|---|---|---|
+| `absolute_error` | 4 million cells | 22 to 26 ms | 9 MB | 59 to 225 ms | 78 MB |
+| `absolute_error` | 40 million | 25 to 26 ms | 9 MB | 659 to 1,662 ms | 781 MB |
+| `keep_values` | 4 million | 23 to 29 ms | 13 MB | 55 to 59 ms | 80 MB |
+| `keep_values` | 40 million | 33 to 43 ms | 28 MB | 371 to 1,274 ms | 790 MB |
+
+A field that is not binned still counts its whole block against `client_memory`, so on a large domain its run asks for a disk to spill to, although it writes only its sparse parts.
+
 ## A short footprint must not pass for dry ground
 
 The check that every cell has one owner used to catch a rank without ids, a wrong communicator and a list that was cut short. Nothing inside a footprint can replace it.

@@ -108,6 +108,27 @@ def test_a_footprint_counts_as_a_whole_run_with_that_value_outside(
             np.testing.assert_allclose(maps[f"{name}_values"][run], values, 1e-11, err_msg=name)
 
 
+def test_binned_fields_take_footprints(make_cluster: MakeCluster) -> None:
+    def up(with_outside: bool) -> Cluster:
+        study = events.study(with_outside)
+        binned = {name: study["fields"][name] | {"absolute_error": 0.01} for name in events.OUTSIDE}
+        binned["depth"] |= {"keep_values": False, "gauges": [0, 400]}
+        made = {name: events.FIELDS[name] for name in ("hazard", "rush")}
+        return make_cluster(study | {"fields": binned | made}).up()
+
+    cluster, twin = up(True), up(False)
+    mpirun(cluster, 3, sys.executable, events.__file__, *range(7))
+    for run in range(7, 14):
+        events.play(run, dir=cluster.dir, memory=4096 if run % 3 == 0 else None)
+    for run in range(14):
+        events.play(run, whole=True, dir=twin.dir)
+    maps = quorra.open(cluster.dir).load()
+    xarray.testing.assert_equal(maps, quorra.open(twin.dir).load())
+    first = np.array([events.sent(run)[1]["depth"][0] for run in range(14)])
+    exact = np.percentile(first, 95, axis=0, method="inverted_cdf")
+    np.testing.assert_allclose(maps.depth.sel(percentile=95)[0], exact, atol=0.01, rtol=0)
+
+
 @pytest.mark.parametrize("source", ["footprint.c", "footprint.cpp", "footprint.f90"])
 def test_compiled_solvers_attach_footprints(make_cluster: MakeCluster, source: str) -> None:
     cluster = make_cluster(SMALL).up()

@@ -193,7 +193,7 @@ class Source:
             return "not checked: the file does not say where they are"
         if self.centres is None:
             return f"checked only for their directions, by {step.placed_by}{ways}"
-        if self.centres_to_attach() is None:
+        if self.footprint.ids is not None and self.centres_to_attach() is None:
             return "not checked: they are a footprint, and the study has no mesh"
         others = "other runs" if self._wanted[0].in_degrees is None else "the study's mesh"
         others += " when the run attaches" * (self.footprint.ids is not None)
