@@ -24,6 +24,10 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Sampling error](sampling-error.md): an interval for the true percentile, and why a study stops only at declared counts.
 - [Kept values](kept-values.md): archives, against copying them into every checkpoint.
 - [One interface for each field](field-interface.md): how kept values stopped going round the estimator.
+- [A field that is coded at the solver](binned-fields.md): what its records and checkpoints hold, and when its log is counted.
+- [The codes and the histograms of a binned field](binned-codes.md): bins, chains, and what each change gained.
+- [Planning a study with binned fields](planning-binned-fields.md): asking each field for its costs.
+- [Footprints](footprints.md): why the servers know nothing of `outside`, and how a short footprint is kept from passing for dry ground.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
 - [Faster packed tiles](faster-packed-tiles.md): what each change gained, and why three times was missed.
 - [Converting a stored study to packed tiles](converting-to-packed.md): how a stored study's copies convert at one count.
@@ -109,6 +113,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Large inputs](large-inputs.md): why a large input is a true copy, and no link.
 - [A continued run's inputs](continued-inputs.md): which files a run's later jobs get.
 - [Packages that are used in place](packages-in-place.md): holding their data and modules to one version.
+- [A look at a running attempt](looks.md): how a user's `ls` is told from a run's use of an unlisted input.
+- [What a run leaves](what-a-run-leaves.md): inodes, and gathered logs.
+- [Large tables](large-tables.md): how a million rows are read once and shared, and what still delays a first start.
 - [After a run has counted](after-a-run-has-counted.md): when its job is killed, and which files are collected.
 - [A watcher around each job](job-watcher.md): noticing signals, and dead ends on any file system.
 - [A folder lists its results](result-lists.md): keeping one study's results out of the next one's inputs.
@@ -149,6 +156,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The audit](audit.md): checking each promise from outside, on real processes under faults.
 - [Tests that failed now and then](flaky-tests.md): why load hides races, and stalls show them.
 - [The site and the checks](site-and-checks.md): what clang-tidy costs and found, and counting lines in killed processes.
+- [The time that a build takes](build-time.md): a macro that cost a third, batches, ccache, and why there is no precompiled header.
 - [Where a paced study's time goes](paced-profile.md): the long tail after frozen keys, and why the lead over Melissa was not reached.
 - [Many steps and fields](many-steps.md): shared frames, what is paid for each slab, and bundles of steps.
 - [What is paid by the second](by-the-second.md): heartbeats, etcd and wake-ups, once the fold is cheap.

@@ -142,6 +142,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A freeboard inherited its level's low mark](a-freeboard-inherited-a-low-mark.md)
 - [A frozen etcd could write in its successor's files](frozen-etcd-writes-in-successors-files.md)
 - [A full disk is blamed on etcd](full-disk-is-blamed-on-etcd.md)
+- [A full node runs out of inotify](a-full-node-runs-out-of-inotify.md)
 - [A gauge in the bend of a poly-line landed on the line](a-gauge-in-a-bend-lands-on-the-line.md)
 - [A generous `handoff_disk` ended every pin](generous-handoff-disk-ends-every-pin.md)
 - [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
@@ -172,6 +173,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A job with `--export=NONE` never began its study](a-jobs-export-none-reached-the-steps.md)
 - [A join left an empty folder in the study's directory](join-leaves-an-empty-folder.md)
 - [A join that was killed came back without its rank](killed-join-comes-back-without-its-rank.md)
+- [A kept path leads to an emptied tree](a-kept-path-leads-to-an-emptied-tree.md)
 - [A killed `quorra run` left its solvers running if its lock had been deleted](jobs-outlive-run-whose-lock-was-deleted.md)
 - [A killed export left its draft for ever](killed-export-leaves-its-draft.md)
 - [A large result beside a script is deleted](a-large-result-beside-a-script-is-deleted.md)
@@ -193,10 +195,12 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A line of about a minute at the leader's door could cost runs](a-minutes-line-costs-runs.md)
 - [A link that the solver made evaded the feed's reservation](link-evades-the-feeds-reservation.md)
 - [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
+- [A listed folder is a link at its own path](a-listed-folder-is-a-link-at-its-own-path.md)
 - [A lone copy of the program runs a stranger's module](a-lone-copy-runs-a-strangers-module.md)
 - [A lone text file that was cut in its last number counted](a-lone-text-file-is-cut-in-its-last-number.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
 - [A look at `D.old` took the restored study's data](study-moved-aside-takes-restored-data.md)
+- [A look at a running attempt restarts its run](a-look-restarts-a-run.md)
 - [A look at a running attempt stops the study](a-look-at-an-attempt-stops-the-study.md)
 - [A lost attempt's dead ends broke a backup](lost-attempts-dead-ends-break-a-backup.md)
 - [A mesh in radians was taken for degrees](radians-are-taken-for-degrees.md)
@@ -223,6 +227,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A placeholder reaches the solver unfilled](placeholder-passes-if-another-is-filled.md)
 - [A planted bug needed a rare seed](planted-bug-needs-a-rare-seed.md)
 - [A plus sign made a column text](plus-sign-makes-text.md)
+- [A preparation's log stops a continued run](a-preparations-log-stops-a-continued-run.md)
 - [A process that could not start said nothing](a-process-that-cannot-start-says-nothing.md)
 - [A proxy spoilt the page's signatures](a-proxy-spoils-the-pages-signatures.md)
 - [A queued job changes a restored study's input](a-queued-job-changes-a-restored-studys-input.md)
@@ -450,6 +455,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Another study is given a run's deck, and no run the user's new input](another-study-is-given-a-runs-deck.md)
 - [Another user reaches an attempt's files](strangers-reach-an-attempts-files.md)
 - [Bad sectors in both copies of a small file kept a host from booting](bad-sectors-in-both-copies-stop-boot.md)
+- [bindfs is taken for a walk](bindfs-is-taken-for-a-walk.md)
 - [Brackets, a colon or Latin-1 in a folder's name failed every fed run](feed-misreads-a-folders-name.md)
 - [By default no error was stated](by-default-no-error-is-stated.md)
 - [By hand, `quorra feed --delete` removed the solver's terrain](feed-by-hand-deletes-the-terrain.md)
@@ -460,6 +466,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Commits wait for checkpoints that queue behind other work](commits-wait-for-queued-checkpoints.md)
 - [Confidence intervals left out late failures, and took in those of other scenarios](intervals-allow-for-the-wrong-failures.md)
 - [Correlated inputs got wrong shares with tight margins, and no warning](margins-leave-out-correlated-inputs.md)
+- [Data beside a lone module, or of a new kind, mixes two models](data-beside-a-module-mixes-two-models.md)
 - [Dead hosts could not be drained while the study waited for etcd](dead-hosts-cannot-be-drained-without-etcd.md)
 - [Drains that had left no etcd member put new ones on every host](drains-put-etcd-on-solvers-hosts.md)
 - [Drawn parameters followed a table's pattern](drawn-parameters-follow-tables-pattern.md)
