@@ -81,3 +81,10 @@ def test_the_plan_says_what_it_assumes(make_cluster: MakeCluster, is_given: bool
     assert PROMISE in printed and "rank error" not in printed
     plan = json.loads(subprocess.check_output([*command, "--json"]))
     assert plan["rank_state_bytes"] == 0 < plan["rank_histogram_bytes"]
+
+
+def test_a_study_that_may_not_fit_the_disk_starts_with_a_warning(make_cluster: MakeCluster) -> None:
+    depth = {"absolute_error": 1e-6, "expected_range": [0, 1e6]}
+    huge = {"cells": 10_000, "steps": 2000, "runs": {"count": 1_000_000, "concurrency": 2}}
+    cluster = make_cluster(huge | {"fields": {"depth": depth}})
+    assert "may need up to" in cluster.quorra("up", cluster.study_file).stderr

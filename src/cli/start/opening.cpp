@@ -104,6 +104,7 @@ void check_room_to_begin(const fs::path& path, const study::Study& study,
   study::MemoryPlan(study, layout, study.runs.count).check(machine, share);
   if (!hosts.empty() && data_dir.empty()) share.here = share.all;  // the directory is shared
   study::check_disk(study, needs, machine, share);
+  fmt::print(stderr, "{}", study::disk_warning(study, needs, machine, share));
   study::check_descriptor_limit(descriptor_limit());
 }
 
