@@ -27,7 +27,8 @@ std::vector<double> depths(study::Sampling sampling, uint64_t seed, uint32_t run
                                  {"width", {.min = 38, .max = 42}}}};
   std::vector<double> result;
   for (const auto& row : study::draw_parameters(design, runs, runs).rows) {
-    result.push_back(std::pow(std::stod(row[0]) * std::stod(row[1]) / std::stod(row[2]), 0.6));
+    const auto at = [&](size_t column) { return std::stod(std::string(row[column])); };
+    result.push_back(std::pow(at(0) * at(1) / at(2), 0.6));
   }
   return result;
 }
