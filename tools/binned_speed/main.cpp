@@ -1,6 +1,6 @@
 // Times one thread of a binned field's arithmetic alone, for one chain of one shard, and measures
 // its bytes. It makes the calls that the solver's library and a rank would. With the default sizes,
-// the log does not fit in a core's own caches.
+// the log does not fit in a core's own caches. Times are from the later half of the runs.
 #include <fmt/format.h>
 #include <hwy/targets.h>
 
@@ -21,7 +21,7 @@ struct Options {
   std::string family = "normal", recording, target;
   ErrorInUnits error{0.01};
   bool float64 = false, renumber = false, diverge = false;
-  uint32_t cells = 7 * kStripCells, runs = 2048, batch = 256, later = 128, step_gap = 1, inputs = 0;
+  uint32_t cells = 7 * kStripCells, runs = 4096, batch = 256, later = 128, step_gap = 1, inputs = 0;
 };
 
 // Its values, in the field's precision, for one run and step.
@@ -84,24 +84,28 @@ class Solver {
   std::vector<double> wide_;
 };
 
-struct Stopwatch {
+// Another program on the same core adds up to 70% to a time, but comes and goes. So work is timed
+// in small pieces, and each piece counts with its least time.
+class Stopwatch {
+ public:
+  void time(size_t piece, auto work) {
+    least_.resize(std::max(least_.size(), piece + 1), INFINITY);
+    const double start = now();
+    work();
+    least_[piece] = std::min(least_[piece], now() - start);
+  }
+  double ns_for_each(double amount) const {
+    return std::reduce(least_.begin(), least_.end()) / amount;
+  }
+
+ private:
   static double now() {
     timespec time;
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     return 1e9 * static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec);
   }
-  void time(double amount, auto work) {
-    const double start = now();
-    work();
-    each.push_back((now() - start) / amount);
-  }
-  // Other programs disturb this less than they do the mean.
-  double median() {
-    std::ranges::sort(each);
-    return each.empty() ? NAN : each[each.size() / 2];
-  }
 
-  std::vector<double> each;
+  std::vector<double> least_;
 };
 
 class Trial {
@@ -119,6 +123,8 @@ class Trial {
 
   void run() {
     for (uint32_t run = 0; run < options_.runs; ++run) {
+      if (run == options_.runs / 2)
+        encoding_ = checking_ = counting_ = mapping_ = averaging_ = one_cell_ = {};
       add(run);
       if (ids_.size() == options_.later) map_each_step();
       if (ids_.size() == options_.batch) count();
@@ -131,9 +137,9 @@ class Trial {
     fmt::print(
         "bytes: part {:.3f} a value, summary {:.1f} a series | ns a value: encode {:.2f}, "
         "check {:.3f}, count {:.2f} | ns a cell: map {:.0f}, mean {:.0f} | us: one cell {:.0f}\n",
-        part_bytes_ / series / options_.runs, summary_bytes / series, encoding_.median(),
-        checking_.median(), counting_.median(), mapping_.median(), averaging_.median(),
-        one_cell_.median());
+        part_bytes_ / series / options_.runs, summary_bytes / series, encoding_.ns_for_each(series),
+        checking_.ns_for_each(series), counting_.ns_for_each(series * options_.batch),
+        mapping_.ns_for_each(series), averaging_.ns_for_each(series), one_cell_.ns_for_each(1e3));
   }
 
  private:
@@ -150,14 +156,13 @@ class Trial {
       values[step].assign(own, own + bytes);
       parts[step].resize(bytes / 2), parts[step].clear();  // so that its pages exist
     }
-    const double amount = double{kChainSteps} * options_.cells;
-    encoding_.time(amount, [&] {
+    encoding_.time(0, [&] {
       const auto encoder = codec_->encoder(true);
       const CellSpan all{0, options_.cells};
       for (uint32_t step = 0; step < kChainSteps; ++step)
         encoder->encode({0, options_.cells, step}, {&all, 1}, values[step].data(), parts[step]);
     });
-    checking_.time(amount, [&] {
+    checking_.time(0, [&] {
       for (uint32_t step = 0; step < kChainSteps; ++step)
         codec_->check({0, options_.cells, step}, parts[step]);
     });
@@ -198,10 +203,10 @@ class Trial {
   }
 
   void count() {
-    counting_.time(double{kChainSteps} * options_.cells * options_.batch, [&] {
-      for (uint32_t strip = 0; strip < strips_.size(); ++strip)
+    for (uint32_t strip = 0; strip < strips_.size(); ++strip)
+      counting_.time(strip, [&] {
         summaries_->count(history(strip), StepSet().set(), strips_[strip].summaries);
-    });
+      });
     for (Held& held : strips_) {
       held.wet.clear();
       for (Bytes& summary : held.summaries) summary.reserve(summary.size() + kReadSlack);
@@ -217,18 +222,20 @@ class Trial {
     std::vector<uint16_t> cells(kStripCells);
     std::iota(cells.begin(), cells.end(), 0);
     Bytes out;
-    const auto each_step = [&](const MapQuestion& question) {
+    const auto each_step = [&](const MapQuestion& question, Stopwatch& stopwatch) {
       for (uint32_t step = 0; step < kChainSteps; ++step) {
         for (uint32_t strip = 0; strip < strips_.size(); ++strip, out.clear()) {
           const History own = history(strip);
-          summaries_->map(own, 1u << step, question, std::span(cells).first(own.strip.cells), out);
+          stopwatch.time(strip * kChainSteps + step, [&] {
+            summaries_->map(own, 1u << step, question, std::span(cells).first(own.strip.cells),
+                            out);
+          });
         }
       }
     };
-    mapping_.time(double{kChainSteps} * options_.cells, [&] { each_step(percentiles); });
-    const MapQuestion mean{{{Statistic::Kind::kMean}}, percentiles.planes};
-    averaging_.time(double{kChainSteps} * options_.cells, [&] { each_step(mean); });
-    one_cell_.time(1e3, [&] {
+    each_step(percentiles, mapping_);
+    each_step({{{Statistic::Kind::kMean}}, percentiles.planes}, averaging_);
+    one_cell_.time(0, [&] {
       const History own = history(0);
       summaries_->map(own, StepSet().set(), percentiles, {&cells[own.strip.cells / 2], 1}, out);
     });

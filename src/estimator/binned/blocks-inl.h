@@ -118,31 +118,32 @@ HWY_INLINE uint8_t* put_block(const Codes& codes, const int32_t* before, uint8_t
 
 // Takes `codes` from those of the step before to the block's, and `in` past it. Returns false if
 // no block begins at `in` and lies before `end`.
-[[nodiscard]] HWY_INLINE bool get_block(const uint8_t*& in, const uint8_t* end, Codes& codes) {
+[[nodiscard]] HWY_INLINE bool get_block(const uint8_t*& in, const uint8_t* end, int32_t* codes) {
   const uint8_t* const block = in;
-  const uint32_t head = *block;
-  const size_t size = kBlockBytes[head];
-  if (size - 1 >= static_cast<size_t>(end - block)) [[unlikely]] {
+  const BlockShape& shape = kBlockShapes[*block];
+  const auto base = [&]() HWY_ATTR {
+    const auto bits = static_cast<int64_t>(load<uint64_t>(block) << shape.up);
+    return hn::Set(kWords, static_cast<uint32_t>(bits >> shape.down));
+  };
+  if (shape.bytes > end - block) [[unlikely]] {
     return false;
   }
-  in = block + size;
-  if (head == kAllDry) {
-    codes = dry_codes();
-  } else if (head == kWhole) [[unlikely]] {
-    int32_t whole[kBlockCells];
-    std::memcpy(whole, block + 1, sizeof whole);
-    codes = load_codes(whole);
+  in += shape.bytes;
+  if (shape.kind == BlockShape::kOffsetsOfChanges) [[likely]] {
+    Codes sums = unpack(block + shape.offsets_start, shape.width);
+    const Codes before = load_codes(codes);
+    for (size_t v = 0; v < kVectors; ++v) sums[v] += before[v] + base();
+    store_codes(sums, codes);
+  } else if (shape.kind == BlockShape::kOffsets) {
+    Codes sums = unpack(block + shape.offsets_start, shape.width);
+    for (Words& some : sums) some = hn::IfThenElseZero(some != hn::Zero(kWords), some + base());
+    store_codes(sums, codes);
+  } else if (shape.kind == BlockShape::kDry) {
+    store_codes(dry_codes(), codes);
+  } else if (shape.kind == BlockShape::kWholeCodes) {
+    std::memcpy(codes, block + 1, kLargestBlock - 1);
   } else {
-    const uint32_t width = head & kWidthMask, bytes = base_bytes(head), unused = 56 - 8 * bytes;
-    const auto signed_base = static_cast<int64_t>(load<uint64_t>(block) << unused) >> unused >> 8;
-    const Words base = hn::Set(kWords, static_cast<uint32_t>(signed_base));
-    const Pairs offsets = unpack(block + 1 + bytes, width);
-    if (head & kChanges) {
-      for (size_t v = 0; v < kVectors; ++v) codes[v] += offsets[v] + base;
-    } else {
-      for (size_t v = 0; v < kVectors; ++v)
-        codes[v] = hn::IfThenElseZero(offsets[v] != hn::Zero(kWords), offsets[v] + base);
-    }
+    return false;
   }
   return true;
 }

@@ -22,15 +22,32 @@ constexpr uint32_t kLargestBlock = 1 + 4 * kBlockCells;
 
 constexpr uint32_t base_bytes(uint32_t head) { return 1u << (head >> kBaseShift) >> 1; }
 
-// The size of a block, by its head. It is 0 if no block has that head.
-constexpr auto kBlockBytes = [] {
-  std::array<uint8_t, 256> sizes{};
-  for (uint32_t head = 0; head < sizes.size(); ++head) {
-    if ((head & kWidthMask) <= kWidest)
-      sizes[head] = 1 + base_bytes(head) + 4 * (head & kWidthMask);
+// What follows from a head.
+struct alignas(8) BlockShape {
+  enum Kind : uint8_t { kUnknown, kDry, kWholeCodes, kOffsets, kOffsetsOfChanges };
+
+  Kind kind;
+  uint8_t bytes;  // 0 if no block has that head
+  uint8_t width;
+  uint8_t offsets_start;
+  uint8_t up, down;  // the shifts that turn the block's first 64 bits into its signed base
+};
+
+constexpr auto kBlockShapes = [] {
+  std::array<BlockShape, 256> shapes{};
+  for (uint32_t head = 0; head < shapes.size(); ++head) {
+    const uint8_t width = head & kWidthMask, start = 1 + base_bytes(head), up = 64 - 8 * start;
+    if (width > kWidest) continue;
+    shapes[head] = {head & kChanges ? BlockShape::kOffsetsOfChanges : BlockShape::kOffsets,
+                    static_cast<uint8_t>(start + 4 * width),
+                    width,
+                    start,
+                    up,
+                    static_cast<uint8_t>(start == 1 ? 63 : up + 8)};
   }
-  sizes[kWhole] = kLargestBlock;
-  return sizes;
+  shapes[kAllDry] = {BlockShape::kDry, 1};
+  shapes[kWhole] = {BlockShape::kWholeCodes, kLargestBlock};
+  return shapes;
 }();
 
 template <class T>

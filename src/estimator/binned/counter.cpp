@@ -26,9 +26,11 @@ class BlockCounter final : public Counter {
     }
   }
 
-  void go_to(uint32_t block, uint32_t step) override {
-    rows_.go_to(block, step);
-    old_bytes_ = stored_[step].of(block);
+  void for_each(BlockSet blocks, const std::function<void(uint32_t, uint32_t)>& visit) override {
+    rows_.for_each(blocks, [&](uint32_t block, uint32_t step) {
+      old_bytes_ = stored_[step].of(block);
+      visit(block, step);
+    });
   }
 
   const NewCodes& new_codes() const override { return rows_.codes(); }
@@ -51,7 +53,7 @@ class BlockCounter final : public Counter {
   }
 
   const ByLane<WetCounts>& read() override {
-    static constexpr ByLane<WetCounts> kAllAreDry{};
+    static const ByLane<WetCounts> kAllAreDry{};
     if (has_nothing_new() && old_bytes_.empty()) return kAllAreDry;
     count();
     counts_[kFront - 1] = 0;
@@ -79,56 +81,72 @@ class BlockCounter final : public Counter {
 
   // Leaves the histograms in windows_, counts_ and strays_.
   void count() {
-    const Count* const old_counts = get_old();
-    windows_ = widen(old_, new_codes(), strays_);
-    move(old_counts);
+    const NewCodes& codes = new_codes();
+    const ByteView old_counts = get_old_windows();
+    far_.clear();
+    const std::optional<Ranges> near = near_ranges(old_, codes);
+    windows_ = widen(old_, near ? sift(codes, *near, far_) : codes.ranges, far_);
+    get_strays(get_old_counts(old_counts), strays_);
+
+    const size_t old_strays = strays_.size();
+    std::ranges::copy_if(far_, std::back_inserter(strays_),
+                         [&](const Stray& one) { return !place_of(one); });
+    for (const auto& [run, lane, code] : codes.escaped) strays_.push_back({lane, 1, code});
+    merge_strays(strays_, old_strays);
     // A window may have grown over an old stray.
     std::erase_if(strays_, [&](const Stray& stray) {
-      const uint64_t bin = static_cast<uint64_t>(stray.code) - windows_.low[stray.lane];
-      if (bin >= static_cast<uint64_t>(windows_.length[stray.lane])) return false;
-      counts_[start_[stray.lane] + bin] += stray.count;
-      return true;
+      Count* const place = place_of(stray);
+      if (place) *place += stray.count;
+      return place != nullptr;
     });
     increment();
   }
 
-  // Also sets old_ and strays_.
-  HWY_NOINLINE const Count* get_old() {
+  // Null if it is outside its window.
+  Count* place_of(const Stray& stray) const {
+    const uint64_t bin = static_cast<uint64_t>(stray.code) - windows_.low[stray.lane];
+    return bin < static_cast<uint64_t>(windows_.length[stray.lane])
+               ? counts_ + start_[stray.lane] + bin
+               : nullptr;
+  }
+
+  // Sets old_, and returns the bytes that follow.
+  HWY_NOINLINE ByteView get_old_windows() {
     old_ = {};
-    strays_.clear();
-    if (old_bytes_.empty()) return nullptr;
+    if (old_bytes_.empty()) return {};
     const auto* in = reinterpret_cast<const uint8_t*>(old_bytes_.data());
     const uint8_t* const end = in + old_bytes_.size();
-    Codes low = dry_codes(), length = dry_codes();
-    bool fits = get_block(in, end, low) && get_block(in, end, length);
-    store_codes(low, old_.low.data());
-    store_codes(length, old_.length.data());
-    size_t total = 0;
+    bool fits = get_block(in, end, old_.low.data()) && get_block(in, end, old_.length.data());
     for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
       const Code own = old_.length[lane];
       fits &= (own >= 0) & (own <= kLongestWindow) & (old_.low[lane] + own - 1 <= INT32_MAX);
-      total += own;
     }
     if (!fits) throw CorruptData("a summary's windows do not fit it");
-    Count* const counts = old_memory_.room_for(total);
-    in = get_counts(in, end, total, counts);
-    get_strays(std::as_bytes(std::span(in, end)), strays_);
-    return counts;
+    return std::as_bytes(std::span(in, end));
   }
 
-  // Lays out the new windows, and puts the old counts in them.
-  HWY_NOINLINE void move(const Count* old_counts) {
+  // Lays out the new windows, and puts the old counts in them. Returns the bytes that follow.
+  HWY_NOINLINE ByteView get_old_counts(ByteView bytes) {
     start_[0] = kFront;
     for (uint32_t lane = 0; lane < kBlockCells; ++lane)
       start_[lane + 1] = start_[lane] + windows_.length[lane];
-    counts_ = memory_.room_for(start_[kBlockCells]);
-    std::fill_n(counts_, start_[kBlockCells] + kGroupCounts, 0);
+    counts_ = memory_.room_for(start_[kBlockCells] + 2 * kGroupCounts);
+    // Whatever is written beyond its end is soon written over.
+    const auto clear = [](Count* from, const Count* end) HWY_ATTR {
+      for (; from < end; from += kGroupCounts) std::memset(from, 0, kGroupCounts * sizeof(Count));
+    };
+    const auto* const first = reinterpret_cast<const uint8_t*>(bytes.data());
+    CountReader<Count> reader(first, first + bytes.size());
+    Count* done = counts_;
     for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
       if (old_.length[lane] == 0) continue;
-      std::copy_n(old_counts, old_.length[lane],
-                  counts_ + start_[lane] + (old_.low[lane] - windows_.low[lane]));
-      old_counts += old_.length[lane];
+      Count* const to = counts_ + start_[lane] + (old_.low[lane] - windows_.low[lane]);
+      clear(done, to);
+      reader.get(old_.length[lane], to);
+      done = to + old_.length[lane];
     }
+    clear(done, counts_ + start_[kBlockCells] + kGroupCounts);
+    return reader.rest();
   }
 
   // Consecutive increments go to different cells, so none waits for the one before.
@@ -165,9 +183,9 @@ class BlockCounter final : public Counter {
   Windows old_, windows_;
   std::array<int32_t, kBlockCells + 1> start_;  // of each window in counts_
   Count* counts_ = nullptr;
-  std::vector<Stray> strays_;
+  std::vector<Stray> strays_, far_;
   ByLane<WetCounts> read_;
-  Scratch<Count> memory_, old_memory_;
+  Scratch<Count> memory_;
   Scratch<uint8_t> packed_, widths_;
   Bytes packed_strays_;
 };

@@ -12,10 +12,11 @@ class Counter {
  public:
   virtual ~Counter() = default;
 
-  // Blocks ascend, and any may be left out. Each is taken through all of the steps in order.
-  virtual void go_to(uint32_t block, uint32_t step) = 0;
+  // Calls visit(block, step) for each of those blocks at each of the steps. At any one step, the
+  // blocks ascend. It may be called only once.
+  virtual void for_each(BlockSet blocks, const std::function<void(uint32_t, uint32_t)>& visit) = 0;
 
-  // These are about that block and step. Their results last until the next go_to().
+  // These are about the block and step that are being visited, and their results last as long.
   virtual const NewCodes& new_codes() const = 0;
   // Only one of these two may be called. This appends to a summary's `histograms`.
   virtual void write(Bytes& out) = 0;

@@ -52,26 +52,43 @@ HWY_INLINE void store_group(const Pairs& pairs, uint32_t* counts) {
     hn::StoreInterleaved2(pairs[v], pairs[kPairVectors + v], kWords, counts + 2 * kLanes * v);
 }
 
-// Returns where they end. Throws CorruptData.
+// Unpacks counts straight to where they are needed.
 template <class Count>
-HWY_NOINLINE const uint8_t* get_counts(const uint8_t* in, const uint8_t* end, size_t total,
-                                       Count* counts) {
-  for (size_t at = 0; at < total; at += kGroupCounts) {
-    const uint32_t width = *in;
+class CountReader {
+ public:
+  CountReader(const uint8_t* first, const uint8_t* end) : in_(first), end_(end) {}
+
+  // Copies out the next so many. Throws CorruptData.
+  HWY_INLINE void get(size_t count, Count* to) {
+    std::memcpy(to, &last_[kGroupCounts - unread_], kGroupCounts * sizeof(Count));
+    size_t done = unread_;
+    for (; done < count; done += kGroupCounts) get_group(to + done);
+    if (done > unread_) std::memcpy(last_, to + done - kGroupCounts, kGroupCounts * sizeof(Count));
+    unread_ = done - count;
+  }
+
+  ByteView rest() const { return std::as_bytes(std::span(in_, end_)); }
+
+ private:
+  HWY_INLINE void get_group(Count* to) {
+    const uint32_t width = *in_;
     const bool is_whole = sizeof(Count) == 4 && width == kWholeCounts;
-    if ((width > kWidest && !is_whole) || ptrdiff_t{4} * width >= end - in) [[unlikely]] {
+    if ((width > kWidest && !is_whole) || ptrdiff_t{4} * width >= end_ - in_) [[unlikely]] {
       throw CorruptData("a summary's counts do not fit it");
     }
-    __builtin_prefetch(in + 1024);
+    __builtin_prefetch(in_ + 1024);
     if (is_whole) {
-      std::memcpy(counts + at, in + 1, kGroupCounts * sizeof(Count));
+      std::memcpy(to, in_ + 1, kGroupCounts * sizeof(Count));
     } else {
-      store_group(unpack(in + 1, width), counts + at);
+      store_group(unpack(in_ + 1, width), to);
     }
-    in += 1 + 4 * width;
+    in_ += 1 + 4 * width;
   }
-  return in;
-}
+
+  const uint8_t *in_, *end_;
+  size_t unread_ = 0;  // at the end of the last group
+  Count last_[2 * kGroupCounts] = {};
+};
 
 // The last group is filled with zeros. `widths` is scratch, with a byte for each group. Returns
 // where they end.
@@ -104,15 +121,26 @@ template <class Count>
 HWY_NOINLINE void accumulate(Count* counts, size_t total) {
 #if HWY_TARGET != HWY_SCALAR
   if constexpr (sizeof(Count) == 2) {
-    const hn::FixedTag<uint16_t, 8> d;
+    const hn::Repartition<uint16_t, decltype(kWords)> d;
+    const Words lanes = hn::Iota(kWords, 0), last = hn::Set(kWords, kLanes - 1);
     auto carry = hn::Zero(d);
-    for (size_t at = 0; at < total; at += 8) {
+    for (size_t at = 0; at < total; at += 2 * kLanes) {
+      // These work within each 128 bits.
       auto sums = hn::Load(d, counts + at);
       sums += hn::ShiftLeftLanes<1>(d, sums);
       sums += hn::ShiftLeftLanes<2>(d, sums);
       sums += hn::ShiftLeftLanes<4>(d, sums);
+      auto ends = hn::Broadcast<7>(sums);
+      const auto ends_at = [&](Words from) HWY_ATTR {
+        return hn::TableLookupLanes(hn::BitCast(kWords, ends), hn::IndicesFromVec(kWords, from));
+      };
+      for (uint32_t by = 4; by < kLanes; by *= 2) {
+        const Words before = ends_at(hn::And(lanes - hn::Set(kWords, by), last));
+        const auto earlier = hn::BitCast(d, hn::IfThenZeroElse(hn::FirstN(kWords, by), before));
+        sums += earlier, ends += earlier;
+      }
       hn::Store(sums + carry, d, counts + at);
-      carry += hn::Broadcast<7>(sums);
+      carry += hn::BitCast(d, ends_at(last));
     }
     return;
   }

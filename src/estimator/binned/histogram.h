@@ -24,7 +24,7 @@ struct WetCounts {
   Code low = 0;         // the window's first bin
   uint32_t length = 0;  // and how many it has
   // Its running sums, from that before its first bin. They have 2 or 4 bytes each, and may wrap.
-  const std::byte* sums = kNoSums.data();
+  const std::byte* sums = reinterpret_cast<const std::byte*>(kNoSums.data());
   uint32_t sum_bytes = 2, sum_mask = UINT16_MAX;
   std::span<const Stray> strays;  // ascending
 
@@ -32,7 +32,7 @@ struct WetCounts {
     return (load<uint32_t>(sums + size_t{bins} * sum_bytes) - load<uint32_t>(sums)) & sum_mask;
   }
 
-  static constexpr std::array<std::byte, 4> kNoSums{};
+  static constexpr std::array<uint16_t, 2> kNoSums{};
 };
 
 // The bin that holds some rank. Exactly `below` runs lie under it, and `within` runs in it.
@@ -61,17 +61,28 @@ class Histogram {
   // `place` is as from Scale::place_of().
   uint32_t up_to(Code place) const { return wet_up_to(place) + (dry_place_ <= place ? dry_ : 0); }
 
-  // Ranks go from 1 to the number of runs.
-  Found at(uint32_t rank) const {
-    if (rank > under_dry_ && rank - under_dry_ <= dry_) return {kDry, under_dry_, dry_};
-    const uint32_t passed = rank > under_dry_ ? dry_ : 0;
-    Found found = wet_at(rank - passed);
-    found.below += passed;
+  // Ranks go from 1 to the number of runs. Several are found in little more time than one.
+  template <size_t kRanks>
+  std::array<Found, kRanks> at(const std::array<uint32_t, kRanks>& ranks) const {
+    std::array<uint32_t, kRanks> inside;  // among the window's runs
+    for (size_t i = 0; i < kRanks; ++i) inside[i] = ranks[i] - dry_before(ranks[i]) - under_window_;
+    std::array<Found, kRanks> found =
+        wet_.sum_bytes == 2 ? in_window<uint16_t>(inside) : in_window<uint32_t>(inside);
+    for (size_t i = 0; i < kRanks; ++i) {
+      if (ranks[i] - under_dry_ - 1 < dry_) {
+        found[i] = {kDry, under_dry_, dry_};
+        continue;
+      }
+      if (inside[i] - 1 >= in_window_) [[unlikely]] {
+        found[i] = among_strays(inside[i] + under_window_);
+      }
+      found[i].below += dry_before(ranks[i]);
+    }
     return found;
   }
 
   // Calls visit(code, count) for each bin that has a wet run, in ascending order.
-  void for_each_wet(auto visit) const {
+  [[gnu::always_inline]] void for_each_wet(auto visit) const {
     auto stray = wet_.strays.begin();
     for (; stray != wet_.strays.end() && stray->code < wet_.low; ++stray)
       visit(stray->code, stray->count);
@@ -90,14 +101,35 @@ class Histogram {
     return count;
   }
 
-  Found wet_at(uint32_t rank) const {
-    if (const uint32_t inside = rank - under_window_; inside - 1 < in_window_) [[likely]] {
-      uint32_t bin = 0;
-      for (uint32_t left = wet_.length; left > 1; left -= left / 2)
-        bin += left / 2 & -uint32_t{wet_.in_first(bin + left / 2) < inside};
-      const uint32_t before = wet_.in_first(bin);
-      return {wet_.low + bin, under_window_ + before, wet_.in_first(bin + 1) - before};
+  uint32_t dry_before(uint32_t rank) const { return rank > under_dry_ ? dry_ : 0; }
+
+  // The searches take their steps together, so that each waits for memory while the others do. A
+  // rank that is not in the window gets a result without meaning.
+  template <class Sum, size_t kRanks>
+  std::array<Found, kRanks> in_window(const std::array<uint32_t, kRanks>& ranks) const {
+    const auto* const sums = reinterpret_cast<const Sum*>(wet_.sums);
+    const Sum first = sums[0];
+    std::array<const Sum*, kRanks> places;
+    places.fill(sums);
+    for (size_t left = wet_.length; left > 1; left -= left / 2) {
+#pragma GCC unroll 8
+      for (size_t i = 0; i < kRanks; ++i) {
+        const Sum* const middle = places[i] + left / 2;
+        places[i] = static_cast<Sum>(*middle - first) < ranks[i] ? middle : places[i];
+      }
     }
+    std::array<Found, kRanks> found;
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kRanks; ++i) {
+      found[i] = {wet_.low + (places[i] - sums),
+                  under_window_ + static_cast<Sum>(places[i][0] - first),
+                  static_cast<Sum>(places[i][1] - places[i][0])};
+    }
+    return found;
+  }
+
+  // The rank is among the wet runs.
+  Found among_strays(uint32_t rank) const {
     uint32_t below = rank > under_window_ ? in_window_ : 0;
     for (const Stray& stray : wet_.strays) {
       if (below + stray.count >= rank) return {stray.code, below, stray.count};

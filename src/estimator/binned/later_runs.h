@@ -21,6 +21,8 @@ struct StripFormat {
 
 [[noreturn]] void refuse_blocks(size_t run);
 
+using BlockSet = std::bitset<kStripBlocks>;
+
 // A run is counted by its place in History::wet.
 struct LaterRuns {
   // Only for these steps, and the earlier ones that they need. Throws CorruptBatch.
@@ -37,8 +39,7 @@ struct LaterRuns {
   void skip(uint32_t blocks);
 
   size_t runs;
-  // [step][run], up to the last of the steps. Codes that are not needed read as dry.
-  std::vector<Cursor> cursors;
+  std::vector<ByStep<Cursor>> cursors;      // for each run; null where it is dry, or is not needed
   ByStep<std::vector<RunsEscape>> escapes;  // by block, and then by run
 };
 

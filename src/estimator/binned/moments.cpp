@@ -1,7 +1,5 @@
 #include "estimator/binned/moments.h"
 
-#include <utility>
-
 namespace quorra::estimator::binned {
 namespace {
 
@@ -15,7 +13,7 @@ MomentReader<Real>::MomentReader(const Scale<Real>& scale, const EstimatorSpec& 
                                  const History& history, StepSet steps, const MapQuestion& question)
     : regression_(question.regression),
       runs_(history.counted + history.later),
-      centres_(scale, question.rounded) {
+      centres_(centres_of(scale, question.rounded)) {
   if (options.dry_mark) mark_ = scale.place_of(to_key(static_cast<Real>(*options.dry_mark)));
   const auto needs_shares = [](Statistic one) {
     return about(one.kind).needs == Option::kSensitivity;
@@ -34,27 +32,31 @@ void MomentReader<Real>::go_to(uint32_t block, uint32_t step, const NewCodes& co
 template <class Real>
 void MomentReader<Real>::choose(uint32_t cell, const Histogram& histogram) {
   if (mark_ && histogram.up_to(*mark_) != histogram.up_to(*mark_ - 1)) return series_.reset();
-  const auto centre_at = [&](uint32_t rank) { return centres_[histogram.at(rank).code].centre; };
-  const double low = centre_at(1), origin = centre_at((runs_ + 1) / 2), high = centre_at(runs_);
+  const auto found = histogram.at(std::array{1u, (runs_ + 1) / 2, runs_});
+  const auto centre = [&](size_t i) { return centres_[found[i].code].centre; };
+  const double low = centre(0), origin = centre(1), high = centre(2);
   const double scale = moments::scale_of(low, high);
 
   std::array<double, 4> powers{};
-  double reach = 0, reaches = 0, squares = 0;  // the sums are in shares of `reach`
-  const auto add = [&](Code code, double count) {
-    const auto& bin = centres_[code];
+  // No bin reaches past 0, so reaches that are scaled by this can be squared.
+  const double shrink = moments::scale_of(0, std::max(-low, high));
+  double reach = 0, reaches = 0, squares = 0;
+  const auto add = [&](Code code, double count) __attribute__((always_inline)) {
+    const Centre bin = centres_[code];
     const double y = (bin.centre * 0.5 - origin * 0.5) * scale, square = y * y;
     powers[0] += count * y, powers[1] += count * square;
     powers[2] += count * square * y, powers[3] += count * square * square;
-    if (bin.reach > reach) {
-      const double shrink = std::exchange(reach, bin.reach) / bin.reach;
-      reaches *= shrink, squares *= shrink * shrink;
-    }
-    const double share = bin.reach > 0 ? bin.reach / reach : 0;
-    reaches += count * share, squares += count * share * share;
+    const double shrunk = bin.reach * shrink;
+    reach = std::max(reach, bin.reach), reaches += count * shrunk,
+    squares += count * shrunk * shrunk;
   };
   if (histogram.dry_runs() > 0) add(kDry, histogram.dry_runs());
   histogram.for_each_wet(add);
-  reach_ = reach, mean_reach_ = reaches / runs_, mean_square_reach_ = squares / runs_;
+  const double most = reach * shrink;
+  const bool has_underflowed = most < 0x1p-400;
+  reach_ = reach;
+  mean_reach_ = has_underflowed ? 1 : reaches / runs_ / most;
+  mean_square_reach_ = has_underflowed ? 1 : squares / runs_ / most / most;
 
   sums_.ranges.low[0] = low, sums_.ranges.high[0] = high, sums_.moments.origin[0] = origin;
   for (size_t power = 0; power < powers.size(); ++power)

@@ -27,7 +27,7 @@ class MomentReader {
 
   const Regression& regression_;
   uint32_t runs_;
-  Centres<Real> centres_;
+  Centres centres_;
   std::optional<Code> mark_;  // its place
   std::optional<Products<Real>> products_;
   std::optional<moments::TileShares> shares_;

@@ -50,7 +50,7 @@ constexpr auto kPackings = [] {
   return tables;
 }();
 
-HWY_INLINE Pairs unpack(const uint8_t* in, uint32_t width) {
+HWY_INLINE Pairs unpack(const uint8_t* in, size_t width) {
   const Packing& table = kPackings[width];
   const hn::Repartition<uint8_t, decltype(kWords)> bytes;
   const Words mask = hn::Set(kWords, table.mask);
@@ -89,7 +89,7 @@ HWY_INLINE void pack(const Pairs& numbers, uint32_t width, uint8_t* out) {
 
 #else
 
-HWY_INLINE Pairs unpack(const uint8_t* in, uint32_t width) {
+HWY_INLINE Pairs unpack(const uint8_t* in, size_t width) {
   uint32_t plain[kBlockCells];
   for (size_t i = 0; i < kBlockCells; ++i) {
     plain[i / 2 + i % 2 * kPairs] =

@@ -12,7 +12,7 @@ void check_blocks(const StripCodes& codes, uint32_t blocks) {
   for (; blocks > 0 && at < codes.blocks.size(); --blocks) {
     const auto head = std::to_integer<uint32_t>(codes.blocks[at]);
     heads |= head;
-    at += kBlockBytes[head];
+    at += kBlockShapes[head].bytes;
   }
   if (blocks > 0 || at != codes.blocks.size()) throw CorruptData("a strip's blocks do not fit it");
   if (heads & kChanges && !codes.has_changes)

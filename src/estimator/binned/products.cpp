@@ -43,7 +43,7 @@ HWY_EXPORT(add_runs);
 template <class Real>
 Products<Real>::Products(const Scale<Real>& scale, const EstimatorSpec& options,
                          const History& history, StepSet steps)
-    : centres_(scale, false),
+    : centres_(centres_of(scale, false)),
       // A mark is far from the values, and a series that has one has no sensitivity.
       origin_(options.dry_mark == centres_[kDry].centre ? 0 : centres_[kDry].centre),
       terms_(options.inputs.size() * kDegree) {

@@ -27,7 +27,7 @@ class Products {
   static constexpr double kShrink = 0x1p-30;
 
  private:
-  Centres<Real> centres_;
+  Centres centres_;
   double origin_;  // chosen so that dry runs add nothing
   size_t terms_;
   std::vector<double> polynomials_;  // [run of History::wet][term]

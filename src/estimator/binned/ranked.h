@@ -1,79 +1,87 @@
-// Reads a percentile, an extreme or an exceedance from histograms.
+// Reads percentiles, extremes and exceedances from histograms.
 #pragma once
 
-#include "estimator/binned/histogram.h"
-#include "estimator/statistic_plan.h"
+#include "estimator/binned/by_code.h"
+#include "estimator/binned/exceedance.h"
 
 namespace quorra::estimator::binned {
 
-// One such statistic, for one run count.
+// Not thread-safe.
 template <class Real>
-class RankedStatistic {
+class RankedReader {
  public:
-  // The scale must outlive this. The rest is as for StatisticPlan.
-  RankedStatistic(const Scale<Real>& scale, const Statistic& statistic, uint32_t runs, bool rounded)
-      : scale_(scale), plan_(statistic, runs, rounded), runs_(runs) {
-    if (statistic.kind == Statistic::Kind::kExceedance) {
-      plan_exceedance(statistic.argument);
-    } else {
-      rank_ = statistic.kind == Statistic::Kind::kPercentile ? target_rank(statistic.argument, runs)
-              : statistic.kind == Statistic::Kind::kMaximum  ? runs
-                                                             : 1;
+  // It passes over statistics of other kinds. The scale must outlive it, and the rest is as for
+  // StatisticPlan.
+  RankedReader(const Scale<Real>& scale, std::span<const Statistic> statistics, uint32_t runs,
+               bool rounded)
+      : bins_([&scale, rounded](Code code) {
+          return figures_of(scale, code, kNarrowed<Real> && rounded);
+        }) {
+    using Kind = Statistic::Kind;
+    for (size_t index = 0; index < statistics.size(); ++index) {
+      const auto [kind, argument] = statistics[index];
+      if (about(kind).needs != Option::kNone) continue;
+      if (kind == Kind::kExceedance) {
+        exceedances_.emplace_back(index, Exceedance<Real>(scale, argument, runs, rounded));
+        continue;
+      }
+      const double percentile = kind == Kind::kMinimum   ? 0
+                                : kind == Kind::kMaximum ? 100
+                                                         : argument;
+      if (targets_.size() % kAtOnce == 0) ranks_.emplace_back().fill(1);
+      ranks_.back()[targets_.size() % kAtOnce] = target_rank(percentile, runs);
+      targets_.push_back({index, {statistics[index], runs, rounded}});
     }
   }
 
-  Reading<Real> read(const Histogram& histogram) const {
-    return rank_ > 0 ? in_bin(histogram.at(rank_)) : exceedance(histogram);
+  // Calls put(index in the statistics, reading).
+  void read(const Histogram& histogram, auto put) {
+    std::span<const Target> rest = targets_;
+    for (const std::array<uint32_t, kAtOnce>& ranks : ranks_) {
+      const std::array<Found, kAtOnce> found = histogram.at(ranks);
+      const size_t count = std::min(rest.size(), kAtOnce);
+      for (size_t i = 0; i < count; ++i) put(rest[i].index, reading_of(found[i], rest[i].plan));
+      rest = rest.subspan(count);
+    }
+    for (const auto& [index, exceedance] : exceedances_) put(index, exceedance.read(histogram));
   }
 
  private:
-  using Key = KeyOf<Real>;
+  static constexpr size_t kAtOnce = 5;  // as many as a study has by default
 
-  Reading<Real> in_bin(Found found) const {
-    const Bin<Real> bin = scale_.bin(found.code);
-    if (bin.first == bin.last) {
-      const bool rounded = plan_.rounded && found.code != kDry && !scale_.is_exact(bin.first);
-      return exact_reading<Real>(bin.first, found.within > 1, rounded);
-    }
-    // The bin's runs may all be on either side of the estimate. The upper edge is its last value,
-    // unless a double may have been rounded down to that, or the edge is 0.
-    return {bin.centre(), to_value<Real>(bin.first - 1),
-            to_value<Real>(bin.last + (plan_.rounded || bin.last == -1)),
-            plan_.bound(bin.first, static_cast<Real>(found.below),
-                        static_cast<Real>(found.below + found.within))};
+  struct Target {
+    size_t index;
+    StatisticPlan<Real> plan;
+  };
+  struct Figures {
+    Reading<Real> reading;  // if several runs are in the bin
+    bool has_one_value;
+  };
+
+  static Figures figures_of(const Scale<Real>& scale, Code code, bool rounded) {
+    const Bin<Real> bin = scale.bin(code);
+    if (bin.first == bin.last)
+      return {exact_reading<Real>(bin.first, true, rounded && !scale.is_exact(bin.first)), true};
+    // The upper edge is the last value, unless a double may have been rounded down to that, or the
+    // edge is 0.
+    return {{bin.centre(), to_value<Real>(bin.first - 1),
+             to_value<Real>(bin.last + (rounded || bin.last == -1))},
+            false};
   }
 
-  void plan_exceedance(double threshold) {
-    const Key key = plan_.threshold;
-    place_ = scale_.place_of(key);
-    const auto [first, last] = scale_.bin(place_);
-    const bool doubts = scale_.is_exact(key) ? to_value<Real>(key) > threshold
-                                             : kNarrowed<Real> && plan_.doubts(threshold);
-    const auto to_last = [&](Key from) {
-      return double{to_value<Real>(last)} - to_value<Real>(from);
-    };
-    least_above_ = key < first;
-    likely_above_ = key < first ? 1 : key >= last ? 0 : to_last(key) / to_last(first);
-    most_above_ = key < last || (key == last && doubts);
+  Reading<Real> reading_of(const Found& found, const StatisticPlan<Real>& plan) {
+    const auto& [known, has_one_value] = bins_[found.code];
+    // The bin's runs may all be on either side of the estimate.
+    const Real bound = has_one_value ? (found.within > 1 ? known.back() : 0)
+                                     : plan.bound(0, static_cast<Real>(found.below),
+                                                  static_cast<Real>(found.below + found.within));
+    return {known[0], known[1], known[2], bound};
   }
 
-  Reading<Real> exceedance(const Histogram& histogram) const {
-    const uint32_t up_to = histogram.up_to(place_), within = up_to - histogram.up_to(place_ - 1);
-    const auto share = [&](double of_bin) {
-      return static_cast<Real>((runs_ - up_to + of_bin * within) / runs_);
-    };
-    const Real estimate = share(likely_above_);
-    const Real lower = share(least_above_), upper = share(most_above_);
-    return {estimate, lower, upper, std::max(estimate - lower, upper - estimate) * kRoundUp<Real>};
-  }
-
-  const Scale<Real>& scale_;
-  StatisticPlan<Real> plan_;
-  uint32_t runs_;
-  uint32_t rank_ = 0;
-  // For exceedance: the threshold's bin, and the share of its runs that are above the threshold.
-  Code place_ = 0;
-  double least_above_ = 0, likely_above_ = 0, most_above_ = 0;
+  ByCode<Figures, 1024> bins_;
+  std::vector<Target> targets_;
+  std::vector<std::array<uint32_t, kAtOnce>> ranks_;  // theirs, filled up with 1
+  std::vector<std::pair<size_t, Exceedance<Real>>> exceedances_;
 };
 
 }  // namespace quorra::estimator::binned

@@ -1,10 +1,12 @@
-// Decodes one block of every later run, along the chain.
+// Decodes a few blocks of every later run at a time, along the chain.
 #if defined(QUORRA_BINNED_ROWS_INL_H_) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_BINNED_ROWS_INL_H_
 #undef QUORRA_BINNED_ROWS_INL_H_
 #else
 #define QUORRA_BINNED_ROWS_INL_H_
 #endif
+
+#include <utility>
 
 #include "estimator/binned/blocks-inl.h"
 #include "estimator/binned/later_runs.h"
@@ -19,7 +21,7 @@ class Scratch {
  public:
   T* room_for(size_t count) {
     if (count * sizeof(T) + 2 * kCacheLine > buffer_.size())
-      buffer_ = Buffer::allocate(2 * count * sizeof(T) + 4 * kCacheLine);
+      buffer_ = Buffer::allocate(std::max(count * sizeof(T), 2 * buffer_.size()) + 2 * kCacheLine);
     return reinterpret_cast<T*>(buffer_.data());
   }
 
@@ -27,69 +29,138 @@ class Scratch {
   Buffer buffer_;
 };
 
+HWY_INLINE Ranges ranges_of(const std::array<Extremes, kVectors>& extremes) {
+  Ranges ranges;
+  for (size_t v = 0; v < kVectors; ++v) {
+    hn::StoreU(extremes[v].least, kInts, &ranges.least[v * kLanes]);
+    hn::StoreU(extremes[v].most, kInts, &ranges.most[v * kLanes]);
+  }
+  return ranges;
+}
+
+// Appends to `far` the wet codes that are outside `near`, and returns the ranges of the others.
+inline HWY_NOINLINE Ranges sift(const NewCodes& codes, const Ranges& near,
+                                std::vector<Stray>& far) {
+  std::array<Extremes, kVectors> extremes;
+  for (Extremes& some : extremes) some = Extremes::of_none();
+  for (const uint32_t run : codes.wet) {
+    const ByLane<int32_t>& row = codes.rows[run];
+    uint32_t far_lanes = 0;
+    for (size_t v = 0; v < kVectors; ++v) {
+      const Ints some = hn::LoadU(kInts, &row[v * kLanes]);
+      const auto outside = hn::Or(some<hn::LoadU(kInts, &near.least[v * kLanes]), some> hn::LoadU(
+          kInts, &near.most[v * kLanes]));
+      extremes[v].add_wet(hn::BitCast(kWords, hn::IfThenZeroElse(outside, some)));
+      uint64_t bits = 0;
+      hn::StoreMaskBits(kInts, hn::And(outside, some != hn::Zero(kInts)),
+                        reinterpret_cast<uint8_t*>(&bits));
+      far_lanes |= bits << v * kLanes;
+    }
+    for (; far_lanes != 0; far_lanes &= far_lanes - 1) {
+      const uint32_t lane = std::countr_zero(far_lanes);
+      far.push_back({lane, 1, row[lane]});
+    }
+  }
+  return ranges_of(extremes);
+}
+
 class Rows {
  public:
   Rows(const History& history, StepSet steps, const StripFormat& format)
-      : later_(history, steps, format), rows_(memory_.room_for(later_.runs)), wet_(later_.runs) {
-    codes_.rows = rows_;
-  }
+      : later_(history, steps, format),
+        steps_(steps),
+        pitch_(later_.runs | 1),
+        rows_(memory_.room_for(kBlocksAtOnce * pitch_)),
+        wet_(later_.runs) {}
 
   const NewCodes& codes() const { return codes_; }
 
-  // As Counter::go_to().
-  void go_to(uint32_t block, uint32_t step) {
-    if (block >= next_block_) {
-      later_.skip(block - next_block_);
-      next_block_ = block + 1, next_step_ = 0;
-    }
-    decode(next_step_, step + 1);
-    next_step_ = step + 1;
-
-    codes_.escaped.clear();
-    const auto block_of = [](Escape escape) { return escape.cell / kBlockCells; };
-    for (const auto& escape : std::ranges::equal_range(later_.escapes[step], block, {}, block_of)) {
-      const uint32_t lane = escape.cell % kBlockCells;
-      if (rows_[escape.run][lane] == kDry)
-        codes_.escaped.push_back({escape.run, lane, escape.code});
+  // As Counter::for_each().
+  void for_each(BlockSet blocks, auto visit) {
+    uint32_t end = 0;
+    for (uint64_t left = blocks.to_ulong(); left != 0; left = left >> end << end) {
+      const uint32_t first = std::countr_zero(left);
+      if (first > end) later_.skip(first - end);
+      end = first + std::bit_width(left >> first & ((1u << kBlocksAtOnce) - 1));
+      for (uint32_t step = 0, next_step = 0; step < kChainSteps; ++step) {
+        if (!steps_[step]) continue;
+        decode(end - first, std::exchange(next_step, step + 1), step + 1);
+        for (uint32_t block = first; block < end; ++block) {
+          if (!blocks[block]) continue;
+          survey(rows_ + (block - first) * pitch_);
+          find_escapes(block, step);
+          visit(block, step);
+        }
+      }
     }
   }
 
  private:
-  // A run's codes stay in registers through the steps that nobody asked about.
-  HWY_NOINLINE void decode(uint32_t first_step, uint32_t end_step) {
-    const size_t runs = later_.runs;
-    LaterRuns::Cursor* const first = later_.cursors.data() + first_step * runs;
-    LaterRuns::Cursor* const end = later_.cursors.data() + end_step * runs;
-    ByLane<int32_t>* const rows = rows_;
-    uint32_t* wet = wet_.data();
+  // With fewer, more time goes on turning from one run's codes to the next. More take more memory,
+  // and gain nothing (journal/binned-codes.md).
+  static constexpr uint32_t kBlocksAtOnce = 8;
+
+  HWY_NOINLINE void decode(uint32_t blocks, uint32_t first_step, uint32_t end_step) {
+    const size_t runs = later_.runs, pitch = pitch_;
+    for (size_t run = 0; run < runs; ++run) {
+      ByStep<LaterRuns::Cursor>& cursors = later_.cursors[run];
+      ByLane<int32_t>*const first = rows_ + run, *const end = first + blocks * pitch;
+      // If a step is dry or is not needed, then no step before it is needed for this one.
+      uint32_t step = end_step;
+      while (step > first_step && cursors[step - 1].at) --step;
+      if (step == 0 || step > first_step) {
+        for (ByLane<int32_t>* row = first; row != end; row += pitch)
+          store_codes(dry_codes(), row->data());
+      }
+      for (; step < end_step; ++step) {
+        if (run + kRunsAhead < runs) prefetch(later_.cursors[run + kRunsAhead][step].at);
+        const uint8_t *at = cursors[step].at, *const end_of_codes = cursors[step].end;
+        for (ByLane<int32_t>* row = first; row != end; row += pitch) {
+          if (!get_block(at, end_of_codes, row->data())) refuse_blocks(run);
+        }
+        cursors[step].at = at;
+      }
+    }
+  }
+
+  // There are more streams than the processor follows by itself.
+  static constexpr size_t kRunsAhead = 3;
+  static HWY_INLINE void prefetch(const uint8_t* codes) {
+    for (size_t line = 0; codes && line < 3; ++line) __builtin_prefetch(codes + line * kCacheLine);
+  }
+
+  HWY_NOINLINE void survey(const ByLane<int32_t>* rows) {
     std::array<Extremes, kVectors> extremes;
     for (Extremes& some : extremes) some = Extremes::of_none();
-    for (size_t run = 0; run < runs; ++run) {
-      Codes codes = first_step == 0 ? dry_codes() : load_codes(rows[run].data());
-      for (size_t at = run; at < static_cast<size_t>(end - first); at += runs) {
-        LaterRuns::Cursor& cursor = first[at];
-        // There are more streams than the processor follows by itself.
-        __builtin_prefetch(cursor.at + 96, 0, 2);
-        if (!get_block(cursor.at, cursor.end, codes)) refuse_blocks(run);
-      }
-      store_codes(codes, rows[run].data());
+    uint32_t* wet = wet_.data();
+    for (size_t run = 0, runs = later_.runs; run < runs; ++run) {
+      const Codes codes = load_codes(rows[run].data());
       for (size_t v = 0; v < kVectors; ++v) extremes[v].add_wet(codes[v]);
       *wet = run;
       wet += !are_dry(codes);
     }
+    codes_.rows = rows;
     codes_.wet = {wet_.data(), wet};
-    for (size_t v = 0; v < kVectors; ++v) {
-      hn::StoreU(extremes[v].least, kInts, &codes_.least[v * kLanes]);
-      hn::StoreU(extremes[v].most, kInts, &codes_.most[v * kLanes]);
+    codes_.ranges = ranges_of(extremes);
+  }
+
+  void find_escapes(uint32_t block, uint32_t step) {
+    codes_.escaped.clear();
+    const auto block_of = [](Escape escape) { return escape.cell / kBlockCells; };
+    for (const auto& escape : std::ranges::equal_range(later_.escapes[step], block, {}, block_of)) {
+      const uint32_t lane = escape.cell % kBlockCells;
+      if (codes_.rows[escape.run][lane] == kDry)
+        codes_.escaped.push_back({escape.run, lane, escape.code});
     }
   }
 
   LaterRuns later_;
+  StepSet steps_;
+  size_t pitch_;  // odd, so that a run's rows do not compete for one set of the cache
   Scratch<ByLane<int32_t>> memory_;
-  ByLane<int32_t>* rows_;
+  ByLane<int32_t>* rows_;  // [block][run]
   std::vector<uint32_t> wet_;
   NewCodes codes_;
-  uint32_t next_block_ = 0, next_step_ = 0;
 };
 
 }  // namespace quorra::estimator::binned::HWY_NAMESPACE

@@ -59,14 +59,12 @@ class FieldSummaries final : public Summaries {
       const auto sums = needs_run_ids()
                             ? std::make_unique<Products<Real>>(scale_, options_, history, wet)
                             : nullptr;
-      for (uint32_t block = 0; block < blocks_in(history.strip.cells); ++block) {
-        for_each_step(wet, [&](uint32_t step) {
-          counter->go_to(block, step);
-          counter->write(histograms[step]);
-          if (sums)
-            put_sized(std::as_bytes(sums->of(block, step, counter->new_codes())), products[step]);
-        });
-      }
+      const BlockSet all((uint64_t{1} << blocks_in(history.strip.cells)) - 1);
+      counter->for_each(all, [&](uint32_t block, uint32_t step) {
+        counter->write(histograms[step]);
+        if (sums)
+          put_sized(std::as_bytes(sums->of(block, step, counter->new_codes())), products[step]);
+      });
     }
     for_each_step(wet, [&](uint32_t step) {
       SummaryPieces{kept_values(history, step, format_, dry_bytes()), histograms[step],
@@ -96,16 +94,19 @@ class FieldSummaries final : public Summaries {
     const uint32_t runs = runs_of(history);
     if (runs == 0) return sheet.clear();
     const StepSet wet = wet_steps(history, steps);
-    const auto statistics = ranked(question.statistics, runs, question.rounded);
+    RankedReader<Real> ranked(scale_, question.statistics, runs, question.rounded);
     const auto moments = asks_for_moments(question) ? std::make_unique<MomentReader<Real>>(
                                                           scale_, options_, history, wet, question)
                                                     : nullptr;
     const auto put = [&](uint32_t step, size_t index, const Histogram& histogram) {
-      if (moments) moments->choose(cells[index], histogram);
-      for (size_t i = 0; i < statistics.size(); ++i) {
-        sheet.put(
-            step, i, index,
-            statistics[i] ? statistics[i]->read(histogram) : moments->read(question.statistics[i]));
+      ranked.read(histogram, [&](size_t i, const Reading<Real>& reading) {
+        sheet.put(step, i, index, reading);
+      });
+      if (!moments) return;
+      moments->choose(cells[index], histogram);
+      for (size_t i = 0; i < question.statistics.size(); ++i) {
+        if (is_moment(question.statistics[i]))
+          sheet.put(step, i, index, moments->read(question.statistics[i]));
       }
     };
     for_each_step(cells.empty() ? 0 : steps & ~wet, [&](uint32_t step) {
@@ -144,7 +145,7 @@ class FieldSummaries final : public Summaries {
     }
     if (runs_of(history) == 0) return answer.merge(summary);
 
-    const auto statistics = ranked(asked, runs_of(history), question.rounded);
+    RankedReader<Real> ranked(scale_, asked, runs_of(history), question.rounded);
     std::vector<KeptSeries> kept = all_kept(history, step);
     for (KeptSeries& series : kept) std::ranges::sort(series.values);
     const std::vector<uint16_t> cells = examined_or_kept(history.strip, step, question.stride);
@@ -156,14 +157,14 @@ class FieldSummaries final : public Summaries {
       summary.unresolved_series +=
           examined && question.rounded && is_unresolved(histogram, runs_of(history));
       const auto series = std::ranges::find(kept, place.cell, &KeptSeries::cell);
-      for (size_t i = 0; i < statistics.size(); ++i) {
-        const auto [estimate, lower, upper, bound] = statistics[i]->read(histogram);
+      ranked.read(histogram, [&](size_t i, const Reading<Real>& reading) {
+        const auto [estimate, lower, upper, bound] = reading;
         if (examined) tally_bound(bound, place, summary.percentiles[i]);
-        if (series == kept.end()) continue;
+        if (series == kept.end()) return;
         tally_measured(series->values, estimate, lower, upper, i, summary);
         summary.percentiles[i].measure_in_units(
             estimate, exact_quantile(series->values, options_.percentiles[i]), error_);
-      }
+      });
     };
     for_each_histogram(history, StepSet().set(step), cells, tally, [](auto&&...) {});
     answer.merge(summary);
@@ -205,15 +206,6 @@ class FieldSummaries final : public Summaries {
     return kept_series(history, step, format_, dry_bytes(), 0, UINT64_MAX);
   }
 
-  // There is none for a moment.
-  auto ranked(std::span<const Statistic> statistics, uint32_t runs, bool rounded) const {
-    std::vector<std::optional<RankedStatistic<Real>>> all(statistics.size());
-    for (size_t i = 0; i < all.size(); ++i) {
-      if (!is_moment(statistics[i])) all[i].emplace(scale_, statistics[i], runs, rounded);
-    }
-    return all;
-  }
-
   std::vector<uint16_t> examined_or_kept(const Strip& strip, uint32_t step, uint32_t stride) const {
     const std::vector<uint32_t> kept = format_.kept_in(strip, step);
     std::vector<uint16_t> cells;
@@ -226,8 +218,8 @@ class FieldSummaries final : public Summaries {
 
   // Whether it is float32, and not the bins, that hides how the series varies.
   bool is_unresolved(const Histogram& histogram, uint32_t runs) const {
-    const Bin<Real> low = scale_.bin(histogram.at(1).code);
-    const Bin<Real> high = scale_.bin(histogram.at(runs).code);
+    const auto [least, most] = histogram.at(std::array{1u, runs});
+    const Bin<Real> low = scale_.bin(least.code), high = scale_.bin(most.code);
     return kNarrowed<Real> && low.first == low.last && high.first == high.last &&
            has_few_floats(low.first, high.last);
   }
@@ -237,17 +229,15 @@ class FieldSummaries final : public Summaries {
                           auto visit, auto begin) const {
     if (steps.none()) return;
     const auto counter = make_counter(history, steps, format_);
-    for (size_t first = 0, end = 0; first < cells.size(); first = end) {
-      const uint32_t block = cells[first] / kBlockCells;
-      while (end < cells.size() && cells[end] / kBlockCells == block) ++end;
-      for_each_step(steps, [&](uint32_t step) {
-        counter->go_to(block, step);
-        begin(block, step, counter->new_codes());
-        const ByLane<WetCounts>& counts = counter->read();
-        for (size_t i = first; i < end; ++i)
-          visit(step, i, Histogram(counts[cells[i] % kBlockCells], runs_of(history), dry_place_));
-      });
-    }
+    BlockSet blocks;
+    for (const uint16_t cell : cells) blocks.set(cell / kBlockCells);
+    counter->for_each(blocks, [&](uint32_t block, uint32_t step) {
+      begin(block, step, counter->new_codes());
+      const ByLane<WetCounts>& counts = counter->read();
+      for (size_t i = std::ranges::lower_bound(cells, block * kBlockCells) - cells.begin();
+           i < cells.size() && cells[i] / kBlockCells == block; ++i)
+        visit(step, i, Histogram(counts[cells[i] % kBlockCells], runs_of(history), dry_place_));
+    });
   }
 
   EstimatorSpec options_;

@@ -1,4 +1,4 @@
-// The pieces of a summary (docs/internals/binned-fields.md#summaries). counter.cpp packs the
+// The pieces of a summary (docs/internals/binned-fields.md#summaries). counts-inl.h packs the
 // counts. Whatever reads here throws CorruptData.
 #pragma once
 

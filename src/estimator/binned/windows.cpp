@@ -19,19 +19,30 @@ struct Range {
   Range with(Range other) const { return {std::min(low, other.low), std::max(high, other.high)}; }
 };
 
-// That of a few of them.
-Code rough_median(std::span<const int32_t> codes) {
+Range window_of(const Windows& windows, uint32_t lane) {
+  const Code low = windows.low[lane], length = windows.length[lane];
+  return length > 0 ? Range{low, low + length - 1} : Range{};
+}
+
+// That of a few of a series' codes, which are not all dry.
+Code rough_median(const NewCodes& codes, uint32_t lane) {
   std::array<int32_t, 9> few;
-  for (size_t i = 0; i < few.size(); ++i) few[i] = codes[i * codes.size() / few.size()];
-  std::ranges::sort(few);
-  return few[few.size() / 2];
+  size_t found = 0;
+  for (size_t i = 0; i < codes.wet.size() && found < few.size(); ++i) {
+    few[found] = codes.rows[codes.wet[i]][lane];
+    if (few[found] == kDry) continue;
+    ++found;
+    i += codes.wet.size() / few.size();
+  }
+  std::ranges::sort(std::span(few).first(found));
+  return few[found / 2];
 }
 
 // Grows `window` over as many of the codes as pays. They lead away from it, on one side.
 Range extend(Range window, auto code, auto end) {
   Range best = window;
   for (Code taken = 1, best_gain = 0; code != end; ++code, ++taken) {
-    const Range wider = window.with({*code, *code});
+    const Range wider = window.with({code->code, code->code});
     if (wider.length() > kLongestWindow) break;
     const Code gain = taken * kBinsPerStray - (wider.length() - window.length());
     if (gain > best_gain) best = wider, best_gain = gain;
@@ -39,31 +50,10 @@ Range extend(Range window, auto code, auto end) {
   return best;
 }
 
-// For a series with some codes that are far from the rest.
-Range choose(Range window, Code growth, const NewCodes& codes, uint32_t lane,
-             std::vector<int32_t>& column, std::vector<Stray>& strays) {
-  column.clear();
-  for (const uint32_t run : codes.wet) {
-    if (codes.rows[run][lane] != kDry) column.push_back(codes.rows[run][lane]);
-  }
-  if (window.length() == 0) window.low = window.high = rough_median(column);
-  const Range near{window.low - (growth - 1) / 2, window.high + (growth - 1) / 2};
-  std::erase_if(column, [&](Code code) {
-    if (near.has(code)) window = window.with({code, code});
-    return near.has(code);
-  });
-  std::ranges::sort(column);
-  const auto above = std::ranges::upper_bound(column, window.high);
-  window = extend(window, above, column.end());
-  window = extend(window, std::reverse_iterator(above), column.rend());
-  for (const Code code : column) {
-    if (!window.has(code)) strays.push_back({lane, 1, code});
-  }
-  return window;
-}
+}  // namespace
 
-// Those before `first_new` are in order already.
-void merge(std::vector<Stray>& strays, size_t first_new) {
+void merge_strays(std::vector<Stray>& strays, size_t first_new) {
+  if (first_new == strays.size()) return;
   const auto middle = strays.begin() + static_cast<ptrdiff_t>(first_new);
   if (!std::is_sorted(middle, strays.end())) std::sort(middle, strays.end());
   std::inplace_merge(strays.begin(), middle, strays.end());
@@ -78,27 +68,41 @@ void merge(std::vector<Stray>& strays, size_t first_new) {
   strays.resize(last + 1);
 }
 
-}  // namespace
-
-Windows widen(const Windows& old, const NewCodes& codes, std::vector<Stray>& strays) {
-  const size_t old_strays = strays.size();
-  std::vector<int32_t> column;
-  Windows windows;
+std::optional<Ranges> near_ranges(const Windows& old, const NewCodes& codes) {
+  Ranges near = codes.ranges;
+  bool has_far_codes = false;
   for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
-    const Code length = old.length[lane];
-    const Range before = length > 0 ? Range{old.low[lane], old.low[lane] + length - 1} : Range{};
+    Range window = window_of(old, lane);
+    const Code length = window.length();
     const Code growth =
         std::min(kFreeGrowth + (length > 0 ? 0 : kFreeBinsPerRun * std::ssize(codes.wet)),
                  kLongestWindow - length);
-    Range window = before.with({codes.least[lane], codes.most[lane]});
-    if (window.length() > length + growth) [[unlikely]] {
-      window = choose(before, growth, codes, lane, column, strays);
+    if (window.with({near.least[lane], near.most[lane]}).length() <= length + growth) continue;
+    has_far_codes = true;
+    if (length == 0) window.low = window.high = rough_median(codes, lane);
+    const Code each_way = (growth - 1) / 2;
+    near.least[lane] = static_cast<int32_t>(std::max<Code>(window.low - each_way, INT32_MIN));
+    near.most[lane] = static_cast<int32_t>(std::min<Code>(window.high + each_way, INT32_MAX));
+  }
+  return has_far_codes ? std::optional(near) : std::nullopt;
+}
+
+Windows widen(const Windows& old, const Ranges& near, std::vector<Stray>& far) {
+  std::sort(far.begin(), far.end());
+  Windows windows;
+  auto end = far.begin();
+  for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
+    Range window = window_of(old, lane).with({near.least[lane], near.most[lane]});
+    const auto first = end;
+    while (end != far.end() && end->lane == lane) ++end;
+    if (first != end) {
+      const auto above = std::ranges::upper_bound(first, end, window.high, {}, &Stray::code);
+      window = extend(window, above, end);
+      window = extend(window, std::reverse_iterator(above), std::reverse_iterator(first));
     }
     windows.length[lane] = static_cast<int32_t>(window.length());
     windows.low[lane] = window.length() > 0 ? static_cast<int32_t>(window.low) : 0;
   }
-  for (const auto& [run, lane, code] : codes.escaped) strays.push_back({lane, 1, code});
-  if (strays.size() > old_strays) merge(strays, old_strays);
   return windows;
 }
 
