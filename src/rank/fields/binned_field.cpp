@@ -33,7 +33,11 @@ std::map<BundleIndex, AskedChains> chains_asked(const ShardArithmetic& arithmeti
   return asked;
 }
 
-uint32_t runs_in(const Recipe& recipe) {
+// Only a scan tells how many runs the read's scenario has, and the question is checked again then.
+// Until then, a map is taken at its word, and any other question may have every scenario's runs.
+uint32_t runs_presumed(const wire::Read& read, const Recipe& recipe) {
+  if (const auto* map = std::get_if<estimator::MapQuestion>(&read.question))
+    return map->regression.runs;
   if (!recipe.records.empty()) return recipe.records.back()->label().runs;
   return recipe.checkpoint ? recipe.checkpoint->label().runs : 0;
 }
@@ -89,7 +93,7 @@ class BinnedField final : public FieldArithmetic {
   }
 
   FieldAnswer answer(const wire::Read& read, const ReadSources& sources) const override {
-    if (!read.steps.empty()) summaries_->check(read.question, runs_in(sources.recipe));
+    if (!read.steps.empty()) summaries_->check(read.question, runs_presumed(read, sources.recipe));
     RecipeTables files(sources.recipe);
     return std::visit([&](const auto& question) { return answer(read, question, files); },
                       read.question);
