@@ -46,6 +46,27 @@ TEST(Parts, ListOnlyTheWetStrips) {
   EXPECT_EQ(strips, (std::vector<uint64_t>{1, 3}));
 }
 
+// These were worked out from docs/internals/binned-fields.md. Stored studies depend on them.
+TEST(Parts, AndSummariesHaveTheDocumentedBytes) {
+  const auto bytes_of = [](ByteView view) {
+    return std::vector<uint8_t>(text_of(view).begin(), text_of(view).end());
+  };
+  CodedStudy study(kDepth, 2, 2);
+  study.add_run([](uint32_t step, uint32_t cell) { return 1 + 0.05 * cell + 0.01 * step * cell; });
+  const ByStep<ByteView> codes = study.history(0).wet[0].codes;
+  // The codes 60 and 63, as offsets of 3 bits above 59. Then the second rises by one.
+  EXPECT_EQ(bytes_of(codes[0]),
+            (std::vector<uint8_t>{1, 0x43, 59, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}));
+  EXPECT_EQ(bytes_of(codes[1]), (std::vector<uint8_t>{0x41, 0x21, 4, 0, 0, 0}));
+  study.count();
+  const std::vector<uint8_t> summary = {1,    0,  25, 24,  // the encoding, and sizes
+                                        0x43, 59, 1,  1,  0, 0, 0,
+                                        0,    0,  0,  0,  0, 0, 0,  // the windows' first codes
+                                        1,    5,  0,  0,  0,        // their lengths
+                                        1,    3,  0,  0,  0};       // their counts
+  EXPECT_EQ(bytes_of(study.history(0).summaries[0]), summary);
+}
+
 TEST(Parts, TakeAbsentCellsForDry) {
   Spec spec{.error = {0.01}, .dry = -9999};
   spec.options.gauges = {2, 4, 1030};
