@@ -25,6 +25,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Kept values](kept-values.md): archives, against copying them into every checkpoint.
 - [One interface for each field](field-interface.md): how kept values stopped going round the estimator.
 - [A field that is coded at the solver](binned-fields.md): what its records and checkpoints hold, and when its log is counted.
+- [Staging in real bytes](staging-in-bytes.md): slots that shrink to a run's codes, and why they cannot deadlock.
 - [The codes and the histograms of a binned field](binned-codes.md): bins, chains, and what each change gained.
 - [Planning a study with binned fields](planning-binned-fields.md): asking each field for its costs.
 - [Footprints](footprints.md): why the servers know nothing of `outside`, and how a short footprint is kept from passing for dry ground.

@@ -49,6 +49,7 @@ def freeze(case: Case, archive: Path) -> None:
 
 if __name__ == "__main__":
     target = Path(sys.argv[1])
-    target.mkdir()  # an archive is never made again
+    target.mkdir(exist_ok=True)
     for name, each in CASES.items():
-        freeze(each, target / f"{name}.tar.xz")
+        if not (archive := target / f"{name}.tar.xz").exists():  # none is ever made again
+            freeze(each, archive)

@@ -22,6 +22,7 @@ BASE = {
     "server": {"ranks": 3, "threads": 1},
 }
 INFLOW = {"parameters": {"inflow": {"distribution": "uniform", "min": 1, "max": 2}}}
+SHORT_LOGS = {"server": {"checkpoint_log_ratio": 0.25}}  # so that some have been counted
 TABLE = {"design": {"table": "cases.csv"}}
 
 
@@ -48,6 +49,12 @@ CASES = {
     "three-directories": Case({"error": 2} | TABLE, apart=True),
     "replicas-lowered": Case({"server": {"replicas": 2}}, earlier={"server": {"replicas": 3}}),
     "replicas-raised": Case({"server": {"replicas": 3}}, earlier={"server": {"replicas": 1}}),
+    "binned-stopped": Case(
+        depth(absolute_error=0.01, precision="float64", moments=True) | INFLOW | SHORT_LOGS
+    ),
+    "binned-killed": Case(
+        depth(absolute_error=0.01, thresholds=[0.5], gauges=[7]) | SHORT_LOGS, killed=True
+    ),
 }
 
 

@@ -84,6 +84,10 @@ def assert_right_percentiles(cluster: Cluster, maps: xarray.Dataset) -> None:
         np.testing.assert_array_equal((estimate, lower, upper), (exact,) * 3)
         assert not maps["depth_rank_error"].values.any()
         return
+    if error := field.get("absolute_error"):
+        assert abs(estimate - exact).max() <= error and (upper - lower).max() <= 2 * error
+        np.testing.assert_array_equal(estimate == 0, exact == 0)
+        return
     stored_as = (cluster.home / "archive").readlink().parent.name
     np.testing.assert_array_equal(
         (estimate, lower, upper),
