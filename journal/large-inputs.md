@@ -17,6 +17,7 @@ These were weighed by argument.
 | A fresh copy for each attempt | Right, but 4,000 runs of a 2 GB terrain write 8 TB. |
 | **A true copy for each attempt, handed on if it is untouched** | Chosen. There are about as many copies as runs at once. |
 
+At first, only the large copies were handed on, through a folder of spares. Now [the whole tree is](handed-on-trees.md).
 A copy with one link can be judged by its `ctime`, which the stand-in could not, and no program can put that time back. So a copy is handed on only if its inode, size, mode, links and both times are as the launcher left them.
 Nothing is handed on from an attempt that did not count, whose processes may live on a lost node, nor on tmpfs, where a write through `mmap` changes no time.
 Where the file system has reflinks a copy takes no room, and elsewhere a sparse file keeps its holes.

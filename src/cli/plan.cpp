@@ -78,10 +78,10 @@ json sampling_errors_of(const study::Study& study) {
   return all;
 }
 
-// A counted run keeps two folders and its log, and a link for its script and each listed input.
+// A counted run keeps two folders, its log and a note, and a link for its script and each listed input.
 uint64_t inodes_of_runs(const study::RunsSpec& runs) {
   if (runs.command.empty() || runs.remove_work_dirs) return 0;
-  const uint64_t own = 4 + runs.links.size() + runs.templates.size();
+  const uint64_t own = 5 + runs.links.size() + runs.templates.size();
   return runs.count > launcher::kMostRunsWithFolders && runs.templates.empty() ? 0
                                                                                : own * runs.count;
 }

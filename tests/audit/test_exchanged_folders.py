@@ -78,7 +78,9 @@ def test_no_process_reads_or_changes_a_studys_files_by_their_names(make_cluster)
     finally:
         subprocess.run([QUORRA, "down", "--dir", study.home / "STUDY2"])
 
-    calls = re.findall(r"^\d+ +(\w+)\((.*)", trace.read_text(), re.MULTILINE)
+    # The text of a dead end, or of its door, is only stored. Where the link is made is checked.
+    stored = r'(?<=symlink\()"[^"]*/(list-it-in-runs\.links/|\.quorra-opened-places)[^"]*"'
+    calls = re.findall(r"^\d+ +(\w+)\((.*)", re.sub(stored, "", trace.read_text()), re.MULTILINE)
     only_looks = re.compile("stat|access|readlink|execve|getcwd")
     within = re.compile(r'"[^"]*(STUDY2?|SCRATCH|DATA/quorra-\w+)/(?!\.?")')
     assert sum("/proc/self/fd/" in arguments for _, arguments in calls) > 100

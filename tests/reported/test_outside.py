@@ -323,8 +323,9 @@ def test_a_sound_run_counts_when_inotify_is_spent(tmp_path: Path) -> None:
 ABORTS_ELSEWHERE = """
 import os, shutil
 if not os.path.exists(rain := "../RAIN".lower()):
-    assert (tripwires := os.path.dirname(os.readlink(rain))).startswith("/dev/shm/quorra-")
-    shutil.rmtree(tripwires)
+    tripwires = os.path.realpath(os.path.dirname(os.readlink(rain)))
+    assert tripwires.startswith("/dev/shm/quorra-")
+    shutil.rmtree("/".join(tripwires.split("/")[:4]))
     os.killpg(0, 9)
 """
 

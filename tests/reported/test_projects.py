@@ -45,11 +45,11 @@ def test_repeating_a_study_does_not_lengthen_its_lists(make_cluster: MakeCluster
     assert lines[0] == lines[1]
 
 
-@is_open("only a copy keeps a run's writes from the others")
 def test_a_folder_that_is_only_read_is_not_copied_for_each_run(make_cluster: MakeCluster) -> None:
-    lines = "(home / f\"inode-{os.stat('case/0.dat').st_ino}\").touch()\nmeet()\nsend(run)"
-    cluster = study_of(make_cluster, lines)
+    """A new copy would have a new ctime, even if it had an old one's inode."""
+    lines = "open(home / f\"../copy-{os.stat('case/0.dat').st_ctime_ns}\", 'w')\nsend(run)"
+    cluster = study_of(make_cluster, lines, count=12, concurrency=1, overlap=False)
     for number in range(1000):
         (cluster.home / f"case/{number}.dat").write_text("1")
     cluster.run()
-    assert len(list(cluster.home.glob("inode-*"))) == 1
+    assert 0 < len(list(cluster.home.parent.glob("copy-*"))) < 12

@@ -29,10 +29,11 @@ def advised_links(output: str) -> list[str]:
     return list(links)
 
 
+@pytest.mark.parametrize("at_once", [3, 1], ids=["together", "handed_on"])
 @pytest.mark.parametrize("mode", MODES)
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_random_project_is_right_at_once_or_after_one_edit(
-    tmp_path: Path, seed: int, mode: str, record_property: Any
+    tmp_path: Path, seed: int, mode: str, at_once: int, record_property: Any
 ) -> None:
     runs, filled = make(seed, mode, tmp_path)
     wanted = [in_a_copy(tmp_path, runs["command"], filled, inflow) for inflow in INFLOWS]
@@ -45,7 +46,7 @@ def test_a_random_project_is_right_at_once_or_after_one_edit(
         "steps": 1,
         "fields": {"depth": {"keep_values": True}},
         "design": {"table": "cases.csv"},
-        "runs": runs | {"count": 3, "concurrency": 3, "max_attempts": 1},
+        "runs": runs | {"count": 3, "concurrency": at_once, "max_attempts": 1},
     }
     with Cluster(tmp_path / HOME, study | ONE_RANK) as cluster:
         cluster.dir = tmp_path / "study"
@@ -89,7 +90,8 @@ def test_a_walk_from_outside_hides_no_missed_input(
     subprocess.run(walk, cwd=cluster.home, capture_output=True)
     (cluster.home / "go").touch()
     assert running.wait(120) == 1
-    assert advised_links((cluster.home / "run.log").read_text()) == ["rain.dat"]
+    advised = advised_links((cluster.home / "run.log").read_text())
+    assert advised == ["go", "rain.dat", "ready-0", "ready-1"]  # with the test's own signals
 
 
 def test_a_backup_is_not_taken_for_a_runs_use_of_unnamed_files(make_cluster: MakeCluster) -> None:

@@ -238,18 +238,11 @@ else:
 """
 
 
-def test_runs_share_one_copy_of_a_large_input(make_cluster: MakeCluster) -> None:
-    lines = "(home / f\"inode-{os.stat('terrain').st_ino}\").touch()\nmeet()\nsend(run)"
-    cluster = study_of(make_cluster, lines, links=["terrain"])
-    (cluster.home / "terrain").write_bytes(bytes(70 << 20))
-    cluster.run()
-    assert len(list(cluster.home.glob("inode-*"))) == 1
-
-
-def test_an_unseen_write_to_a_large_template_reaches_no_other_run(
-    make_cluster: MakeCluster,
+@pytest.mark.parametrize("key", ["links", "templates"])
+def test_an_unseen_write_to_a_large_input_reaches_no_other_run(
+    make_cluster: MakeCluster, key: str
 ) -> None:
-    cluster = study_of(make_cluster, RAISES_A_LEVEE_UNSEEN, templates=["terrain"])
+    cluster = study_of(make_cluster, RAISES_A_LEVEE_UNSEEN, **{key: ["terrain"]})
     (cluster.home / "terrain").write_bytes(bytes([5]) + bytes(70 << 20))
     cluster.run()
     assert sent(cluster) == [9, 5]

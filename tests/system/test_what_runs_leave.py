@@ -18,12 +18,13 @@ def test_an_ordinary_study_keeps_each_log_in_its_work_directory(make_cluster: Ma
     cluster = study_of(make_cluster, lines, max_attempts=2)
     cluster.run()
     left = {one.name for one in (cluster.dir / "runs/0/1").iterdir()}
-    assert left == {"solver.log", "solver.py", "case"}
+    (note,) = (name for name in left if name.startswith(".uncopied-inputs-"))
+    assert left == {"solver.log", "solver.py", "case", note}
     assert [one.name for one in cluster.dir.glob("launcher/trees/*")] == ["1-1"]
     assert cluster.quorra("log", "1").stdout == "attempt 2\n"
     assert "AssertionError" in cluster.quorra("log", "1", "--attempt", "1").stdout
     assert "run 2 has no log" in cluster.quorra("log", "2", check=False).stderr
-    assert planned_inodes(cluster) == 8
+    assert planned_inodes(cluster) == 10
 
 
 # The first runs to start each do one of these. All others wait until the study is stopped.

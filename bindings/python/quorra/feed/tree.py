@@ -13,6 +13,8 @@ from pathlib import Path
 from typing import Iterator
 
 LIKENESSES = ".quorra-inputs"  # written at the top of a tree, once that is made
+HOME = ".quorra-home"  # there too, with the project's path, if folders above have the short name
+SHORT_NAME = "_"
 _TREE = re.compile(r"/(trees/\d+-\d+|\d+/\.mirror-\d+)$")
 
 
@@ -24,7 +26,14 @@ def tree_around(work_dir: Path) -> Path:
 
 def original_of(folder: str) -> Path:
     """The user's folder of which this one, in the attempt's tree, is a copy."""
-    return Path("/", os.path.relpath(os.path.realpath(folder), tree_around(Path.cwd())))
+    top = tree_around(Path.cwd())
+    names = list(Path(os.path.relpath(os.path.realpath(folder), top)).parts)
+    with contextlib.suppress(FileNotFoundError):
+        for level, true in enumerate(Path(os.fsdecode((top / HOME).read_bytes())).parts[1:]):
+            if names[level : level + 1] not in ([true], [SHORT_NAME]):
+                break
+            names[level] = true
+    return Path("/", *names)
 
 
 def is_watched(path: str | Path) -> bool:
