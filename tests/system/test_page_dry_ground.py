@@ -169,7 +169,9 @@ def test_a_percentile_that_lands_on_a_change_of_unknown_size_has_its_direction(
         "mesh": {"shape": [6, 2]},
         "percentiles": [5, 50, 95],
         "scenarios": {"old": {"levee": 0}, "new": {"levee": 1}},
-        "fields": {"eta": {"keep_values": True, "compare_with": "old", **MARKS[mark]}},
+        "fields": {
+            "eta": {"units": "m", "keep_values": True, "compare_with": "old", **MARKS[mark]}
+        },
     }
     cluster = make_cluster(study | ONE_RANK).up()
     link = page_link(cluster) + "#scenario=new"
