@@ -139,6 +139,7 @@ std::optional<fs::path> added_data(const CodeRecord& record, const fs::path& wor
 }  // namespace
 
 std::optional<CodeRecord> CodeRecord::read(const fs::path& study_dir) try {
+  if (!is_there_now(record_in(study_dir))) return std::nullopt;  // a new directory is not yet held
   const std::optional<std::string> bytes = read_file(record_in(study_dir));
   return bytes ? std::optional(decode<CodeRecord>(bytes_of(*bytes))) : std::nullopt;
 } catch (const CorruptData&) {
