@@ -69,6 +69,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A batch job that was killed stopped the study](killed-batch-job-stops-study.md)
 - [A batch job that was suspended stopped the study](suspended-batch-job-stops-study.md)
 - [A bed vouched for a crashed run](a-bed-vouched-for-a-crashed-run.md)
+- [A binned field's sensitivity was refused in a study with scenarios](a-binned-sensitivity-refused-in-scenarios.md)
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
 - [A bound of 0 was given where runs had been rounded together](rounded-ties-are-called-exact.md)
 - [A C++ solver stopped reading at a column of weights](a-stream-stops-at-a-column-of-weights.md)
