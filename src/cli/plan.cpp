@@ -78,7 +78,8 @@ json sampling_errors_of(const study::Study& study) {
   return all;
 }
 
-// A counted run keeps two folders, its log and a note, and a link for its script and each listed input.
+// A counted run keeps two folders, its log, a note, and a link for its script and each listed
+// input.
 uint64_t inodes_of_runs(const study::RunsSpec& runs) {
   if (runs.command.empty() || runs.remove_work_dirs) return 0;
   const uint64_t own = 5 + runs.links.size() + runs.templates.size();
