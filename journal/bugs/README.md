@@ -137,6 +137,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A folder in a crowded one takes no results after `finish`](a-crowded-folder-takes-no-results-after-finish.md)
 - [A forced restore refused the newer data](a-forced-restore-refuses-newer-data.md)
 - [A forecast's start was taken for its step's time](a-forecasts-start-was-taken-for-its-steps-time.md)
+- [A forked child hung in `abandon`](a-forked-child-hangs-in-abandon.md)
 - [A forked child hung in `attach`, or in a read](a-fork-copies-held-locks.md)
 - [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
 - [A Fortran solver's cell ids were read with their neighbours](fortran-ids-are-read-with-their-neighbours.md)

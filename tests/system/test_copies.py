@@ -679,7 +679,7 @@ def test_a_job_that_had_attached_gives_up_after_a_restore(make_cluster):
     copy(stopped_after(cluster, []).dir, cluster.home / "backup")
     cluster.start_run()
     wait_until_holding(cluster, 1)
-    (job,) = job_processes(cluster)
+    job = job_processes(cluster)  # the solver, and its watcher
     cluster.kill_everything()
     put_back(cluster.home / "backup", cluster.dir)
     cluster.quorra("restore")
@@ -690,7 +690,8 @@ def test_a_job_that_had_attached_gives_up_after_a_restore(make_cluster):
     try:
         wait_until(lambda: "restored since the run attached" in log.read_text(), "the job to end")
     finally:
-        send_signal(job, signal.SIGKILL)
+        for process in job:
+            send_signal(process, signal.SIGKILL)
     assert runs_of(cluster)[0]["attempts"] == []
 
 

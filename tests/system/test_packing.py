@@ -43,7 +43,7 @@ with quorra.attach(cells, comm=comm) as writer:
     for step in range(4):
         writer.send("depth", step, numpy.full(len(cells), run))
         pathlib.Path("holding").touch()
-        while not pathlib.Path(__file__).with_name("released").exists():
+        while not os.path.exists(RELEASED):
             time.sleep(0.05)
 """
 
@@ -69,7 +69,9 @@ def make_study(make_cluster: MakeCluster) -> MakeStudy:
 
 def use_mpi(cluster: Cluster) -> None:
     script_solver(cluster)
-    (cluster.home / "solver.py").write_text(MPI_SOLVER)
+    (cluster.home / "solver.py").write_text(
+        MPI_SOLVER.replace("RELEASED", repr(str(cluster.home / "released")))
+    )
 
 
 def nodes_of(work_dir: Path) -> Counter[str]:

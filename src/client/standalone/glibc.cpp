@@ -16,7 +16,13 @@ extern "C" uint32_t arc4random() noexcept {
 
 // Finds the tables for unwinding an exception. A runtime built on an older glibc does not ask.
 #ifdef DLFO_STRUCT_HAS_EH_DBASE
+// Null before glibc 2.35. It takes no lock, whereas a fork can copy that of dl_iterate_phdr() while
+// another thread holds it.
+static const auto kGlibcsOwn = reinterpret_cast<int (*)(void*, dl_find_object*)>(
+    dlvsym(RTLD_DEFAULT, "_dl_find_object", "GLIBC_2.35"));
+
 extern "C" int _dl_find_object(void* address, dl_find_object* result) noexcept {
+  if (kGlibcsOwn) return kGlibcsOwn(address, result);
   struct Search {
     ElfW(Addr) address;
     dl_find_object* result;
