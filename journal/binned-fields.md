@@ -46,6 +46,22 @@ For the same reason, a primary whose disk is full holds the refused records in m
 
 The first seeds found one fault, in a mixed study. A shard with no cells of a kept field has no archives, so it refused that field's empty map for ever, once its log had been shortened.
 
+## The first whole study, before any tuning
+
+This is `scripts/bench throughput`: 4,000 unpaced runs of normal values, which are noise and so the worst case for the codes. It ran three times on each commit, in turn, on 32 cores of an AMD EPYC.
+Every run's answers passed their check. The table gives the medians, with the ranges.
+
+| | `dea97ece`, `error = 2` | `8cbdc463`, 1 cm |
+|---|---|---|
+| Million values a server CPU-second | 39.0 (37.9 to 39.2) | 84.7 (84.2 to 85.1) |
+| Million values a CPU-second of the solvers' library | 193 (172 to 196) | 108 (108 to 111) |
+| The servers' peak memory, GB | 5.6 (5.6 to 5.7) | 4.6 (4.6 to 4.6) |
+| Bytes written a value | 3.2 | 3.1 |
+| Acknowledgments' p99, s | 9.1 (6.8 to 10.6) | 7.5 (7.3 to 7.9) |
+
+The servers are 2.2 times as fast, where the aim is 3. The library takes 1.8 times the CPU, although the kernel alone encodes in about 1 ns a value, and memory has hardly fallen. Neither has been profiled.
+The binned study committed its runs in only 32 to 34 epochs, against 212, so staging and records of over a hundred runs are the first suspect for the memory.
+
 ## Not done yet
 
 - A map that is read again and again still reads its strips' whole log each time.
