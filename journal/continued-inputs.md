@@ -19,7 +19,7 @@ These were weighed by argument.
 
 ## The design
 
-`launcher/later_jobs.cpp` keeps a few notes for each job in `runs/RUN/.jobs`. When a job ends, the launcher notes the digest of each input, template and link that it changed or removed.
+`launcher/files/later_jobs.cpp` keeps a few notes for each job in `runs/RUN/.jobs`. When a job ends, the launcher notes the digest of each input, template and link that it changed or removed.
 The library's `finish` compares the last job, since the servers count a run without asking the launcher. The launcher compares any other job that has saved, before it prepares the next.
 A job that saved nothing is not compared, because it may have been killed before its preparation. A digest leaves out the path of the job's own tree, which scripts often write into a deck.
 

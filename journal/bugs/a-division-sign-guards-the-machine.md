@@ -6,4 +6,4 @@
 
 **Mend.** A slash alone is no path. Nor is what follows a closing bracket, as in `(a)/var` or `$(pwd)/data`, nor anything in an expression of the feed. A whole folder of the machine's, such as `/var` or `/home`, is never watched.
 
-**Test.** `ASlashThatIsNoPathGuardsNothing`, in `tests/unit/launcher/mirror_test.cpp`.
+**Test.** `ASlashThatIsNoPathGuardsNothing`, in `tests/unit/launcher/files/mirror_test.cpp`.

@@ -10,7 +10,7 @@
 
 **Cost.** An argument that is to mean the original must begin with `{home}`.
 
-**Test.** `ATemplateFromAnotherFolderIsNamedAsItIsListed`, in `tests/unit/launcher/work_dirs_test.cpp`.
+**Test.** `ATemplateFromAnotherFolderIsNamedAsItIsListed`, in `tests/unit/launcher/files/work_dirs_test.cpp`.
 
 A tester of this mend found that a line which *began* with the template's path was taken for one path, so that only its start was changed. Such a line is now refused like any other.
 An argument also keeps its last slash, and a script becomes `./NAME`. The tests are `AShellLineThatBeginsWithATemplateIsNotTakenForOnePath` and `AScriptThatIsATemplateFromAnotherFolderIsNotSoughtOnThePath`.

@@ -19,4 +19,4 @@ That mend stopped reading a script at `pushd`, took any word "shift" for the com
 
 **Fix.** [Each attempt now has its own copies](../work-directories.md), which replaces all of that.
 
-**Test.** `WhateverAShellLineDoesToItsInputsIsItsOwn` and the next, in `tests/unit/launcher/mirror_test.cpp`.
+**Test.** `WhateverAShellLineDoesToItsInputsIsItsOwn` and the next, in `tests/unit/launcher/files/mirror_test.cpp`.

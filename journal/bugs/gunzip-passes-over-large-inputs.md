@@ -7,4 +7,4 @@ A compressed file that nothing listed was a dead end, and `gzip`, `xz` and `zstd
 
 **Mend.** [Every input is a true copy.](../large-inputs.md) If a dead end has the name of a compressed file, those programs are started through the script that already stood before `find`, which follows each argument once.
 
-**Test.** `tests/system/test_ordinary_files.py`, and `AnInputOfAnySizeIsAnOrdinaryFileOfEachAttemptsOwn` in `tests/unit/launcher/mirror_test.cpp`.
+**Test.** `tests/system/test_ordinary_files.py`, and `AnInputOfAnySizeIsAnOrdinaryFileOfEachAttemptsOwn` in `tests/unit/launcher/files/mirror_test.cpp`.

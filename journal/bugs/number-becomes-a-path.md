@@ -11,4 +11,4 @@ a folder for the time 4.
 
 **Cost.** A file whose name is a number is no longer among its neighbours.
 
-**Test.** `ANumberStaysANumberThoughAFileHasItsName`, in `tests/unit/launcher/work_dirs_test.cpp`.
+**Test.** `ANumberStaysANumberThoughAFileHasItsName`, in `tests/unit/launcher/files/work_dirs_test.cpp`.

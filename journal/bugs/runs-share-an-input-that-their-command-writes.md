@@ -18,4 +18,4 @@ A larger file, and one that is a whole argument, is still shared if only the pro
 
 **Fix.** [Each attempt now has its own copies](../work-directories.md), which replaces all of that.
 
-**Test.** `WhateverAShellLineDoesToItsInputsIsItsOwn` and the next, in `tests/unit/launcher/mirror_test.cpp`.
+**Test.** `WhateverAShellLineDoesToItsInputsIsItsOwn` and the next, in `tests/unit/launcher/files/mirror_test.cpp`.

@@ -13,4 +13,4 @@ a sound one, which goes there only to start its solver.
 
 **Fix.** [Each attempt now has its own copies](../work-directories.md), which replaces all of that.
 
-**Test.** `AndWhateverItFindsBesideItself`, in `tests/unit/launcher/mirror_test.cpp`.
+**Test.** `AndWhateverItFindsBesideItself`, in `tests/unit/launcher/files/mirror_test.cpp`.

@@ -15,4 +15,4 @@ with another's parameter, and a run that only opened an HDF5 file for writing wa
 
 **Fix.** [Each attempt now has its own copies](../work-directories.md), and the survey is deleted.
 
-**Test.** `tests/system/test_work_dirs.py` and `tests/unit/launcher/mirror_test.cpp`.
+**Test.** `tests/system/test_work_dirs.py` and `tests/unit/launcher/files/mirror_test.cpp`.

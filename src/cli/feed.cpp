@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "launcher/work_dirs.h"
+#include "launcher/files/work_dirs.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
 #include "study/config/expression.h"

@@ -4,7 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/operate/original.h"
-#include "launcher/run_logs.h"
+#include "launcher/files/run_logs.h"
 
 namespace quorra::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
-#include "launcher/job_watcher.h"
+#include "launcher/files/job_watcher.h"
 #include "platform/os/descriptor_limit.h"
 #include "study/directory/job_signals.h"
 

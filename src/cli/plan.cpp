@@ -7,8 +7,8 @@
 
 #include "cli/command.h"
 #include "cli/report/table.h"
-#include "launcher/run_logs.h"
-#include "launcher/templates.h"
+#include "launcher/files/run_logs.h"
+#include "launcher/files/templates.h"
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
 #include "study/config/study_file.h"

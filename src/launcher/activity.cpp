@@ -6,7 +6,7 @@
 
 #include <sstream>
 
-#include "launcher/collector.h"
+#include "launcher/files/collector.h"
 #include "platform/os/files.h"
 
 namespace quorra::launcher {

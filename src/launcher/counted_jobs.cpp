@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "launcher/job_tools.h"
+#include "launcher/files/job_tools.h"
 #include "platform/env/loop.h"
 #include "platform/os/files.h"
 #include "study/directory/entries.h"

@@ -11,7 +11,7 @@
 #include <regex>
 #include <sstream>
 
-#include "launcher/job_watcher.h"
+#include "launcher/files/job_watcher.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"

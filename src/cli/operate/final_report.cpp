@@ -5,7 +5,7 @@
 #include "cli/report/summary.h"
 #include "cli/report/table.h"
 #include "launcher/ending.h"
-#include "launcher/model_guard.h"
+#include "launcher/files/model_guard.h"
 #include "platform/os/files.h"
 #include "study/directory/spare.h"
 

@@ -2,7 +2,7 @@
 
 #include "api/client/access.h"
 #include "api/client/model.h"
-#include "launcher/model_guard.h"
+#include "launcher/files/model_guard.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
 #include "study/directory/code_record.h"

@@ -11,7 +11,7 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "launcher/ending.h"
-#include "launcher/templates.h"
+#include "launcher/files/templates.h"
 #include "platform/os/files.h"
 #include "study/config/resumed_study.h"
 #include "study/config/study_file.h"

@@ -1,7 +1,7 @@
 """Looks through an attempt's tree without passing for a solver that uses what nothing names.
 
-src/launcher/tree.cpp puts a dead end in the place of each such file, and watches the folders that
-have any. To follow the one, or to list the other, stops the study.
+launcher/files/tree.cpp puts a dead end in the place of each such file, and watches the folders
+that have any. To follow the one, or to list the other, stops the study.
 """
 
 from __future__ import annotations

@@ -1,0 +1,95 @@
+#include "launcher/files/model_guard.h"
+
+#include "api/client/access.h"
+#include "api/client/model.h"
+#include "launcher/scheduler.h"
+#include "platform/os/files.h"
+#include "study/directory/entries.h"
+
+namespace quorra::launcher {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// Once a run has counted, the model changes only on the user's word, so there is no hurry to hear.
+constexpr auto kAskAgainAfter = 5s;
+
+std::filesystem::path note_in(const std::filesystem::path& study_dir) {
+  return study_dir / study::Entry::kLauncher / "model";
+}
+
+// It has names, each between slashes.
+std::filesystem::path unnamed_in(const std::filesystem::path& study_dir) {
+  return study_dir / study::Entry::kLauncher / "unnamed";
+}
+
+}  // namespace
+
+void hold_to_one_model(ModelFiles& files, const study::StudyDirectory& directory,
+                       const std::atomic<bool>& stop) {
+  const auto api = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
+                                                    [&stop] { return stop.load(); });
+  files.approve_with([&files, api, name = std::string(), timeline = directory.timeline(),
+                      path = directory.path(),
+                      ask_at = std::optional<Clock::time_point>()](bool has_changed) mutable {
+    if (has_changed) ask_at.reset();
+    if (ask_at && Clock::now() < *ask_at) return name;
+    nlohmann::json answer;
+    try {
+      answer = api::offer_model(*api, {files.model()});
+    } catch (const api::ApiError& error) {
+      if (ask_at) return name;
+      throw StartRefused(std::string("its model could not be recorded: ") + error.what(),
+                         !error.temporary());
+    }
+    ask_at.reset();
+    note_model(path, answer);
+    files.hold_to(api::model_in(answer.at("parts")), answer.at("runs") > 0);
+    if (!api::objection_to(files.model(), answer, files.unsure_parts()).empty()) {
+      files.forget();  // the user may have declared an edit, or undone one
+      const std::string objection = api::objection_to(files.model(), answer, files.unsure_parts());
+      if (!objection.empty()) throw UserError(objection);
+    }
+    if (answer.at("runs") > 0) ask_at = Clock::now() + kAskAgainAfter;
+    return name = timeline + answer.at("versions").at(0).at("digest").get<std::string>();
+  });
+}
+
+void note_model(const std::filesystem::path& study_dir, const nlohmann::json& answer) try {
+  if (answer.at("runs") == 0 || answer.at("digest").is_null()) return;
+  const std::string note = answer.at("parts").dump();
+  if (try_read_file(note_in(study_dir)) != note) replace_hint(note_in(study_dir), note);
+} catch (const FileError&) {
+  // The ledger has it.
+}
+
+void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model,
+                       const std::set<std::string>& unsure) try {
+  const auto parts = nlohmann::json::parse(try_read_file(note_in(study_dir)).value_or(""));
+  if (only_names_what_was_asked(study_dir, model, parts)) return;
+  const std::string objection = api::objection_to(model, {{"parts", parts}, {"runs", 1}}, unsure);
+  if (!objection.empty()) throw UserError(objection + ".");
+} catch (const nlohmann::json::exception&) {
+  // There is no sound note.
+}
+
+void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names) {
+  if (names.empty()) return remove_file(unnamed_in(study_dir));
+  std::string text;
+  for (const std::string& name : names) text += '/' + name;
+  replace_hint(unnamed_in(study_dir), text + '/');
+}
+
+bool only_names_what_was_asked(const std::filesystem::path& study_dir, protocol::Model model,
+                               const nlohmann::json& parts) {
+  const std::string names = try_read_file(unnamed_in(study_dir)).value_or("");
+  const auto was_asked_for = [&](const protocol::ModelPart& part) {
+    if (!part.name.starts_with(protocol::kInputPart) || parts.contains(part.name)) return false;
+    const std::string path = part.name.substr(std::strlen(protocol::kInputPart));
+    return names.find('/' + path.substr(0, path.find('/')) + '/') != names.npos;
+  };
+  return std::erase_if(model, was_asked_for) > 0 && model == api::model_in(parts);
+}
+
+}  // namespace quorra::launcher

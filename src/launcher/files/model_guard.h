@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+#include <nlohmann/json.hpp>
+
+#include "launcher/files/model_files.h"
+#include "study/directory/directory.h"
+
+namespace quorra::launcher {
+
+// From now on `files` are copied only if the ledger has their model, with the command's.
+// Otherwise approve() throws UserError; or StartRefused, if the servers cannot be asked.
+//
+// The attempt has been claimed by then, and the ledger takes no other model unasked while one is
+// open. So whatever several launchers read, and whenever, the runs that count have one model.
+void hold_to_one_model(ModelFiles& files, const study::StudyDirectory& directory,
+                       const std::atomic<bool>& stop);
+
+// The directory keeps the last answer of /v1/model that had counted runs, so that a start can be
+// refused before it has changed anything. It may be missing or old, so it never allows a start.
+void note_model(const std::filesystem::path& study_dir, const nlohmann::json& answer);
+// Throws UserError if that note objects to this study's model.
+void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model,
+                       const std::set<std::string>& unsure);
+
+// The user is being asked to list these in runs.links. No run that has counted used them.
+void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names);
+// Whether that is all that sets the model apart from the one with these parts.
+bool only_names_what_was_asked(const std::filesystem::path& study_dir, protocol::Model model,
+                               const nlohmann::json& parts);
+
+}  // namespace quorra::launcher

@@ -1,0 +1,143 @@
+#include "launcher/files/work_dirs.h"
+
+#include <gmock/gmock.h>
+
+#include "platform/os/files.h"
+#include "platform/os/process.h"
+#include "study/directory/claim.h"
+#include "unit/scratch.h"
+
+namespace quorra::launcher {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::EndsWith;
+
+// Without the watcher, which is given the full path of a program on the PATH.
+std::vector<std::string> command_of(const JobSpec& spec) {
+  if (spec.command.front() != own_program()) return spec.command;
+  std::vector words(spec.command.begin() + 2, spec.command.end());
+  const std::string name = std::filesystem::path(words.front()).filename();
+  if (words.front() == find_program(name)) words.front() = name;
+  return words;
+}
+
+class WorkDirsTest : public testing::Test {
+ protected:
+  const ScratchDirectory scratch_;
+  const std::filesystem::path folder_ = scratch_.path;
+
+  WorkDirsTest() {
+    for (const char* file : {"home/solver", "home/sh", "home/in.txt", "home/mesh/a", "tool"}) {
+      replace_file(folder_ / file, "a { q {q}; ${q} {other} {{run}} }", 0755);
+    }
+    study_.home = folder_ / "home";
+    study_.design.given = study::parse_csv("q\n1.50\n2e3\n", "table");
+  }
+  WorkDirs work_dirs() const { return {study_, folder_ / "study", credentials_, 2}; }
+  std::string at_home(const char* name) const { return study_.home / name; }
+
+  study::Study study_;
+  Credentials credentials_{.secret = "secret"};
+};
+
+TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
+  study_.runs.command = {"sh", "./solver", "--in=in.txt", "../tool", ".", "out.txt", "mesh"};
+  const JobSpec spec = work_dirs().prepare({1, 1});
+  const auto own = [&](const char* name) {
+    return (folder_ / "study/launcher/trees/1-1" / folder_.relative_path() / name)
+        .lexically_normal()
+        .string();
+  };
+  EXPECT_THAT(command_of(spec),
+              ElementsAre("sh", "./solver", "--in=in.txt", "../tool", ".", "out.txt", "mesh"));
+  for (const char* name : {"home/solver", "home/in.txt", "tool"})
+    EXPECT_TRUE(is_regular_file(std::filesystem::symlink_status(own(name)))) << name;
+  EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
+}
+
+TEST_F(WorkDirsTest, ANumberStaysANumberThoughAFileHasItsName) {
+  for (const char* file : {"1", "2e3", "4/U", "2024/rain"}) replace_file(study_.home / file, "1");
+  study_.runs.command = {"mpirun", "-np", "4", "x", "{q}", "--seed={run}", "--year", "2024"};
+  const JobSpec spec = work_dirs().prepare({1, 1});
+  EXPECT_THAT(command_of(spec),
+              ElementsAre("mpirun", "-np", "4", "x", "2e3", "--seed=1", "--year", "2024"));
+  EXPECT_FALSE(exists(spec.work_dir / "4/U"));
+  for (const char* file : {"1", "2024/rain"}) EXPECT_TRUE(exists(spec.work_dir / file)) << file;
+}
+
+TEST_F(WorkDirsTest, AQuotedFolderIsBroughtThoughAWildcardFollowsIt) {
+  for (const char* line : {"cp \"mesh\"/*.dat .", "cp -r \"mesh\"/* .", "cp -r 'mesh'/* ."}) {
+    study_.runs.command = {"sh", "-c", line};
+    EXPECT_TRUE(exists(work_dirs().prepare({0, 1}).work_dir / "mesh/a")) << line;
+  }
+}
+
+TEST_F(WorkDirsTest, AFileThatIsFedIsEachRunsOwnAlthoughOneOfItsNameIsBesideTheStudyFile) {
+  study_.runs.command = {"quorra", "feed",   "--field", "depth=./in.txt:H", "--",
+                         "sh",     "in.txt", "--field", "bed=mesh"};
+  const JobSpec spec = work_dirs().prepare({1, 1});
+  EXPECT_EQ(command_of(spec)[6], "in.txt");
+  EXPECT_FALSE(exists(spec.work_dir / "in.txt"));
+  EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
+}
+
+TEST_F(WorkDirsTest, ATemplateFromAnotherFolderIsNamedAsItIsListed) {
+  replace_file(folder_ / "case/deck", "{q}");
+  for (const std::string& name : {std::string("../case"), (folder_ / "case").string()}) {
+    study_.runs.templates = {name};
+    study_.runs.command = {"sh", name + "/", "--in=" + name + "/deck", "{home}/../case"};
+    EXPECT_THAT(command_of(work_dirs().prepare({0, 1})),
+                ElementsAre("sh", "case/", "--in=case/deck", at_home("../case")));
+  }
+  study_.runs.command = {"sh", "-c", "./solver " + study_.runs.templates[0]};
+  EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused);
+}
+
+TEST_F(WorkDirsTest, AShellLineThatBeginsWithATemplateIsNotTakenForOnePath) {
+  replace_file(folder_ / "case/my deck", "{q}");
+  const std::string name = folder_ / "case";
+  study_.runs.templates = {name};
+  study_.runs.command = {"sh", "-c", name + "/prepare && " + name + "/solve"};
+  EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused);
+  study_.runs.command = {"sh", name + "/my deck"};
+  EXPECT_THAT(command_of(work_dirs().prepare({0, 1})), ElementsAre("sh", "case/my deck"));
+}
+
+TEST_F(WorkDirsTest, AScriptThatIsATemplateFromAnotherFolderIsNotSoughtOnThePath) {
+  replace_file(folder_ / "run.sh", "{q}");
+  study_.runs.templates = {"../run.sh"};
+  study_.runs.command = {"env", "../run.sh"};
+  EXPECT_THAT(command_of(work_dirs().prepare({0, 1})), ElementsAre("env", "./run.sh"));
+}
+
+TEST_F(WorkDirsTest, ParametersArriveByArgumentEnvironmentAndTemplate) {
+  study_.runs.command = {"solver", "in.txt", "{q}/{run}/{attempt}"};
+  study_.runs.environment = {{"INFLOW", "{q}"}};
+  study_.runs.templates = {"in.txt", "mesh/", "solver"};
+  const JobSpec spec = work_dirs().prepare({1, 4});
+  EXPECT_THAT(command_of(spec), ElementsAre("./solver", "in.txt", "2e3/1/4"));
+  EXPECT_EQ(spec.environment.at("INFLOW"), "2e3");
+  EXPECT_EQ(
+      study::attempt_of_claim(credentials_, 1, std::stoul(spec.environment.at("QUORRA_CLAIM"))), 4);
+  EXPECT_EQ(read_file(spec.work_dir / "mesh/a"), "a { q 2e3; ${q} {other} {1} }");
+}
+
+TEST_F(WorkDirsTest, AMissingInputIsALastingRefusal) {
+  study_.runs.command = {"solver"};
+  study_.runs.links = {"absent"};
+  EXPECT_THAT(
+      [&] {
+        work_dirs().prepare({0, 1});
+      },
+      ::testing::Throws<StartRefused>(::testing::Field(&StartRefused::lasting, true)));
+}
+
+TEST_F(WorkDirsTest, OnlyTheEndOfALogIsQuoted) {
+  study_.runs.command = {"solver"};
+  replace_file(work_dirs().prepare({0, 1}).log, std::string(1 << 20, 'x') + "\none\n\ntwo\n");
+  EXPECT_THAT(work_dirs().quote_log({0, 1}, 2), EndsWith("solver.log:\n    one\n    two"));
+}
+
+}  // namespace
+}  // namespace quorra::launcher
