@@ -36,6 +36,22 @@ the flood, the tailwater, eddies and noise, with weights that keep it standard n
 with four senders and reads of 1 MB, got 361-418 million values a CPU-second. Trying twelve ways gave
 110 to 491, by the number of senders and the size of a read.
 
+## A flood as rough as a real one
+
+With an error in the field's units, the cost depends on how smooth the values are. `river` is noise, which is the worst case, and `spillway` is half dry and takes 15 ns a value.
+So `valley` was shaped after the [wet flood](binned-codes.md): 18 ANUGA runs of a dam breach. These are medians over 18 runs, 60 steps and 7,286 cells. The bytes are from `quorra-binned-speed`, at 1 cm.
+
+| | The wet flood | `valley` |
+|---|---|---|
+| A cell's deviation over the runs, m | 1.26 | 1.14 |
+| From one cell to the next, cm | 12 | 10 |
+| From one step to the next, cm | 1.4 | 1.9 |
+| The change of that change, cm | 0.07 | 0.25 |
+| A part, bytes a value; renumbered at random | 0.30; 0.43 | 0.33; 0.51 |
+| A summary of 4,096 runs, bytes a series | 153 | 177 |
+
+Our first shape had longer tails, and its summaries took 207 bytes. A breach's width has limits, so the real depths have short tails.
+
 ## What hosting many runs in one process distorts
 
 - Runs reuse each other's buffers, which a real solver never can. A fault that makes runs pile up then

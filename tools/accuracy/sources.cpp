@@ -64,7 +64,7 @@ Series by_completion(const Series& drawn, std::span<const uint32_t> ascending,
 
 std::vector<Source> synthetic_sources(uint32_t cells, uint32_t runs, uint64_t seed) {
   std::vector<Source> sources;
-  for (size_t family = 0; family < synthetic::kFamilyNames.size(); ++family) {
+  for (size_t family = 0; family <= static_cast<size_t>(synthetic::Family::kRiver); ++family) {
     sources.push_back(solver_source(family, cells, runs, seed));
   }
   const auto add = [&](std::string name, auto distribution) {
