@@ -25,7 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerSpec, ranks, replicas, rep
                                                 coordinators, etcd_members, etcd, host, base_port,
                                                 tls, threads, staging_memory, handoff_disk,
                                                 kept_disk, overflow_memory, checkpoint_log_ratio,
-                                                rank_timeout, pin_lifetime)
+                                                rank_timeout, pin_lifetime, relay_port,
+                                                relay_addresses)
 }  // namespace quorra::study
 
 namespace quorra::cluster {
