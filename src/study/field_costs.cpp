@@ -12,11 +12,15 @@
 #include "estimator/moments/levels.h"
 #include "estimator/moments/moments.h"
 #include "estimator/stated/promise.h"
+#include "study/field_sample.h"
+#include "study/footprint.h"
 #include "study/run_limit.h"
 #include "study/statement.h"
 
 namespace quorra::study {
 namespace {
+
+constexpr double kGuessedFootprintShare = 0.01;
 
 double series_in(const Layout& layout, const Field& field) {
   return double(layout.places[field.place].cells) * field.steps;
@@ -144,15 +148,18 @@ class StatedCosts final : public ResidentCosts {
   }
 };
 
-// The figures are for values that are spread at random over the whole range, in every wet series.
+// Without a sample, the figures are for values that are spread at random over the whole range, in
+// every wet series that a run reaches.
 class BinnedCosts final : public FieldCosts {
  public:
-  BinnedCosts(const Layout& layout, const Field& field, const FieldSpec& spec)
+  BinnedCosts(const Layout& layout, const Field& field, const FieldSpec& spec, double reach)
       : layout_(layout),
         field_(field),
         error_(field.error.value()),
         units_(spec.units),
-        wet_share_(spec.wet_share),
+        sample_(spec.sample),
+        wet_share_(sample_ ? sample_->ever_wet_share() : spec.wet_share),
+        reach_(reach),
         is_range_given_(spec.expected_range.has_value()),
         range_(spec.expected_range.value_or(
             ValueRange{0, std::min(kErrorsInRange * error_.absolute, DBL_MAX)})) {}
@@ -164,13 +171,19 @@ class BinnedCosts final : public FieldCosts {
     const auto sums =
         double(inputs > 0 ? estimator::moments::bytes_per_series(field_.precision, inputs) : 0);
     double bytes = 0;
-    for (const uint32_t own : layout_.scenarios.shares(runs)) bytes += histogram(own) + sums;
-    return (1 + estimator::kSampleShare) * wet_series() * bytes;
+    for (const uint32_t own : layout_.scenarios.shares(runs)) {
+      bytes += sample_
+                   ? sample_->bytes_of_histogram(error_, own) + wet_share_ * sums
+                   : wet_share_ * std::min(reach_ * own, 1.0) * (histogram(reach_ * own) + sums);
+    }
+    return (1 + estimator::kSampleShare) * series_in(layout_, field_) * bytes;
   }
 
   // A block of 32 codes has a base, and offsets that are wide enough for any bin.
   double sent() const override {
-    return wet_series() * std::min(std::ceil(std::log2(bins())) / 8 + kBaseBytes, widest_code());
+    if (sample_) return series_in(layout_, field_) * sample_->bytes_of_run(error_);
+    return reach_ * wet_series() *
+           std::min(std::ceil(std::log2(bins())) / 8 + kBaseBytes, widest_code());
   }
   double most_sent() const override { return series_in(layout_, field_) * widest_code(); }
   double logged_as_sent() const override { return sent(); }
@@ -184,6 +197,7 @@ class BinnedCosts final : public FieldCosts {
   }
 
   std::string assumption() const override {
+    if (sample_) return "";
     return fmt::format("{} lies from {:g} to {}{}, which is about {:.0f} bins, in {}", field_.name,
                        range_.low, with_units(range_.high, units_),
                        is_range_given_ ? "" : " (a guess, since it has no expected_range)", bins(),
@@ -208,7 +222,7 @@ class BinnedCosts final : public FieldCosts {
 
   // Of one series. Each block of 32 counts has a byte for their width, which allows for a count of
   // 32 times the mean. If the runs are fewer than the bins, each takes about as much as its value.
-  double histogram(uint32_t runs) const {
+  double histogram(double runs) const {
     const double packed = bins() / 32 + bins() / 8 * (1 + std::log2(1 + 32.0 * runs / bins()));
     return std::fmin(packed, kBytesOfSeries + runs * widest_code());
   }
@@ -217,20 +231,52 @@ class BinnedCosts final : public FieldCosts {
   const Field& field_;
   estimator::ErrorInUnits error_;
   std::string units_;
+  std::shared_ptr<const FieldSample> sample_;
   double wet_share_;
+  double reach_;
   bool is_range_given_;
   ValueRange range_;
 };
 
 }  // namespace
 
+double footprint_share(const Study& study, const Layout& layout, const Field& field) {
+  const auto is_dry_outside = [&](const Source& source) {
+    const double outside = source.outside.value_or(0);
+    return source.place != field.place || outside == 0 || std::isnan(outside) ||
+           outside == source.missing;
+  };
+  if (!takes_footprints(layout, field.place) ||
+      !std::ranges::all_of(layout.sources, is_dry_outside))
+    return 1;
+  return study.runs.footprint_share.value_or(kGuessedFootprintShare);
+}
+
+double run_wet_share(const Study& study, const Layout& layout, const FieldSpec& field) {
+  return field.sample ? field.sample->run_wet_share()
+                      : field.wet_share * footprint_share(study, layout, field);
+}
+
+std::string footprint_assumption(const Study& study, const Layout& layout) {
+  for (const FieldSpec& field : study.fields) {
+    const double share = footprint_share(study, layout, field);
+    if (share == 1 || field.sample || !(field.error || field.keep_values)) continue;
+    return fmt::format("An average run is taken to attach {:g}% of the cells{}.", 100 * share,
+                       study.runs.footprint_share
+                           ? ""
+                           : ". That is a guess, so give runs.footprint_share if you know better");
+  }
+  return "";
+}
+
 std::unique_ptr<const FieldCosts> costs_of(const Layout& layout, const Field& field,
                                            const Study* study) {
   if (field.error) {
-    if (!study) return std::make_unique<BinnedCosts>(layout, field, FieldSpec());
+    if (!study) return std::make_unique<BinnedCosts>(layout, field, FieldSpec(), 1);
     const auto spec = std::ranges::find(study->fields, field.name, &Field::name);
     QUORRA_CHECK(spec != study->fields.end());
-    return std::make_unique<BinnedCosts>(layout, field, *spec);
+    return std::make_unique<BinnedCosts>(layout, field, *spec,
+                                         footprint_share(*study, layout, field));
   }
   if (layout.estimator.kind == estimator::EstimatorKind::kStated)
     return std::make_unique<StatedCosts>(layout, field);

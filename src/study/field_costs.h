@@ -56,6 +56,14 @@ class FieldCosts {
   virtual std::string assumption() const { return ""; }
 };
 
+// The share of a field's cells that an average run reaches: 1, unless runs attach footprints and
+// the rest is dry.
+double footprint_share(const Study& study, const Layout& layout, const Field& field);
+// The share of a field's values that an average run does not leave dry.
+double run_wet_share(const Study& study, const Layout& layout, const FieldSpec& field);
+// What the first of those takes for granted, as a sentence. Empty if nothing.
+std::string footprint_assumption(const Study& study, const Layout& layout);
+
 // `layout` and `field`, which is one of its own, must outlive the result. Without `study`, the
 // figures are for a field whose file gives no expected_range or wet_share.
 std::unique_ptr<const FieldCosts> costs_of(const Layout& layout, const Field& field,

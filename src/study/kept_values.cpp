@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/base/readable.h"
+#include "study/field_costs.h"
 #include "study/kept_windows.h"
 
 namespace quorra::study {
@@ -20,7 +21,8 @@ double wet_bytes(const Study& study, const Layout& layout, ShardRange shards) {
   double bytes = 0;
   for (const FieldSpec& field : study.fields) {
     if (!field.keep_values) continue;
-    bytes += field.wet_share * double(layout.places[field.place].cells_in(shards)) * field.steps *
+    bytes += run_wet_share(study, layout, field) *
+             double(layout.places[field.place].cells_in(shards)) * field.steps *
              double(value_bytes(field.precision));
   }
   return bytes;

@@ -7,7 +7,7 @@
 
 namespace quorra::study {
 
-// The bytes of one run's wet values in those shards, by each field's wet_share.
+// The bytes of one run's wet values in those shards, by each field's run_wet_share().
 double wet_bytes(const Study& study, const Layout& layout, ShardRange shards);
 
 inline double within_kept_disk(const Study& study, double bytes_of_rank) {
