@@ -18,6 +18,7 @@ import numpy as np
 from harness import Attempts, Figures, Workload, percentile
 from harness.answers import check_manifest, check_series
 from harness.workload import WrongAnswer, rounded
+from lockgate_time import SERVER_ROLES, kind_of, server_peaks, where_time_goes
 from machines.machine import digest
 from support.reference import estimator_of
 from support.synthetic import Array
@@ -28,7 +29,6 @@ Line = dict[str, Any]
 _CLOCK_SKEW_S = 0.1
 _FAULT_WINDOW_S = 60
 _SERIES_AT_ONCE = 2000
-_SERVER_ROLES = ("rank", "coordinator", "etcd", "supervisor")
 
 
 class Records:
@@ -42,6 +42,7 @@ class Records:
         self.workload = Workload(
             **{key: self.options[key] for key in ("runs", "cells", "steps", "family", "seed")},
             ranks=self.options["study"]["server"]["ranks"],
+            absolute_error=self.options["study"]["fields"]["depth"].get("absolute_error", 0),
         )
 
     def by_machine(self, kind: str) -> list[list[Line]]:
@@ -135,7 +136,7 @@ def stated_error_figures(records: Records, violations: list[str]) -> Figures:
     outside = sum(each.get("outside", 0) for each in field["percentiles"])
     if field["broken_intervals"]:
         violations.append(f"{field['broken_intervals']} intervals miss their exact quantile")
-    applies = records.final["study"]["stated_error"]
+    applies = records.final["study"]["stated_error"] or records.workload.absolute_error
     return {
         "cells_outside_stated_error": outside if applies else None,
         "series": field["series"],
@@ -161,7 +162,7 @@ def cpu_s_by_role(records: Records, start: float, end: float) -> dict[str, float
 
 
 def server_cpu_s(by_role: dict[str, float]) -> float:
-    return sum(by_role[role] for role in _SERVER_ROLES)
+    return sum(by_role[role] for role in SERVER_ROLES)
 
 
 def blocked_by_call(attempts: Attempts) -> Figures:
@@ -212,13 +213,10 @@ def resource_figures(records: Records) -> Figures:
             role["cpu_s"] += process["cpu_s"]
             if process["role"] != "supervisor":  # whose count includes its dead children's
                 role["written_bytes"] += process["written_bytes"]
+                role["read_bytes"] += process["read_bytes"]
             role["peak_bytes_each"] = max(role["peak_bytes_each"], process["peak_bytes"])
-        present = {process["role"] for process in processes.values()}
-        kind = (
-            "solver" if "quorra-synthetic-host" in present else "rank" if "rank" in present else ""
-        )
         during = [s for s in samples if began <= s["time"]]
-        kinds[kind or "other"].append(during or samples)
+        kinds[kind_of(samples)].append(during or samples)
 
     def growth(group: list[list[Line]], key: str) -> int:
         return sum(samples[-1][key] - samples[0][key] for samples in group)
@@ -303,6 +301,8 @@ def main() -> None:
         **check_values(records, violations),
         **fault_figures(records),
         **resource_figures(records),
+        **server_peaks(records.by_machine("meter")),
+        "where_time_goes": where_time_goes(attempts, records.by_machine("meter")),
         **stated_error_figures(records, violations),
         "exports": records.lines("exports"),
     }

@@ -33,6 +33,7 @@ from typing import Any, Callable, Optional
 Json = dict[str, Any]
 PLANES = "estimate,lower,upper"
 _NEARLY_OVER_S = 10
+_TICKS = "user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"  # in /proc/stat
 
 
 class Machine:
@@ -214,7 +215,7 @@ def has_room(jobs: list[Job], options: Json) -> bool:
     """Whether this machine's memory can take one more run of the mean length. A solver keeps all
     that it has sent, so the need is greatest just as some run ends."""
     room = 0.85 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    whole = 4 * options["cells"] * options["steps"]
+    whole = options["kept_bytes"] * options["cells"] * options["steps"]
     per_cell = 50 if options["partition"] == "scattered" else 16  # as measured
     fixed = 2.5e6 * options["ranks"] + per_cell * options["cells"]
     now, seconds = time.time(), options["seconds"]
@@ -230,7 +231,7 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
     """Claims runs and plays them, as one of --count machines, until none is left or SIGTERM."""
     study, stop = machine.study, threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    names = "family", "seed", "ranks", "seconds", "spread", "deaths", "partition"
+    names = "family", "seed", "ranks", "seconds", "spread", "deaths", "partition", "kept_bytes"
     options = {name: vars(arguments)[name] for name in names}
     options |= {"cells": study["cells"], "steps": study["steps"], "runs": study["runs"]["count"]}
     machine.record("workload", options | {"study": study})
@@ -281,6 +282,24 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
     machine.record("endings", {"time": time.time(), "stopped": stop.is_set()})
 
 
+def _threads(process: Path) -> dict[str, list[float]]:
+    """By the threads' name, the seconds that they have run, and have waited for a core."""
+    seconds: dict[str, list[float]] = {}
+    for task in (process / "task").iterdir():
+        with contextlib.suppress(OSError):
+            name = "loop" if task.name == process.name else (task / "comm").read_text().strip()
+            ran, waited, _ = map(int, (task / "schedstat").read_text().split())
+            before = seconds.get(name, [0, 0])
+            seconds[name] = [round(before[0] + ran / 1e9, 2), round(before[1] + waited / 1e9, 2)]
+    return seconds
+
+
+def _disk_busy_s(folder: Path) -> float:
+    device = folder.stat().st_dev
+    counts = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return int(counts.read_text().split()[9]) / 1000
+
+
 def _processes() -> Json:
     """Quorra's processes on this machine, by pid."""
     found = {}
@@ -296,6 +315,7 @@ def _processes() -> Json:
                 continue
             times = (folder / "stat").read_text().rpartition(")")[2].split()[11:13]
             counts = (folder / "status").read_text() + (folder / "io").read_text()
+            threads = _threads(folder) if role in ("rank", "coordinator") else {}
         except OSError:
             continue
         numbers = dict(re.findall(r"^(\w+):\s+(\d+)", counts, re.MULTILINE))
@@ -303,7 +323,10 @@ def _processes() -> Json:
             "role": role,
             "cpu_s": sum(map(int, times)) / os.sysconf("SC_CLK_TCK"),
             "peak_bytes": 1024 * int(numbers.get("VmHWM", 0)),
+            "resident_bytes": 1024 * int(numbers.get("VmRSS", 0)),
             "written_bytes": int(numbers["write_bytes"]),
+            "read_bytes": int(numbers["read_bytes"]),
+            "threads": threads,
         }
     return found
 
@@ -329,6 +352,8 @@ def meter(machine: Machine, arguments: argparse.Namespace) -> None:
             "time": time.time(),
             "busy_ticks": sum(ticks) - ticks[3] - ticks[4],
             "all_ticks": sum(ticks),
+            "ticks": dict(zip(_TICKS, ticks)),
+            "disk_busy_s": _disk_busy_s(arguments.data_dir),
             "connections": sum(line.split()[3] == "01" for line in sockets),
             "sent_bytes": int((statistics / "tx_bytes").read_text()),
             "kept_bytes": _bytes_below(arguments.data_dir),
@@ -403,7 +428,8 @@ def main() -> None:
 
     # Of the mean run; and the deviation of the logarithm of a run's time, as in the spillway.
     times = {"seconds": 300.0, "spread": 0.3}
-    values = {"family": "normal", "seed": 1, "partition": "scattered"}
+    # `kept_bytes` is what the library keeps of each value until the run is acknowledged.
+    values = {"family": "normal", "seed": 1, "partition": "scattered", "kept_bytes": 4.0}
     add(solve, index=0, count=1, ranks=64, deaths=0.05, **values, **times)
     add(watch, viewers=4, map_pause=10.0, read_period=0.0)
     add(meter, interface="eth0", data_dir=Path("."))
