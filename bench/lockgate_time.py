@@ -27,7 +27,7 @@ def kind_of(samples: list[Line]) -> str:
 def _greatest_total(machines: list[list[Line]], amount: Callable[[Line], float]) -> int:
     """At any one moment. A machine counts only between its first sample and its last."""
     times = [[sample["time"] for sample in samples] for samples in machines]
-    moments = np.arange(min(map(min, times)), max(map(max, times)), _MOMENT_S)
+    moments: Any = np.arange(min(map(min, times)), max(map(max, times)), _MOMENT_S)
     each = [np.interp(moments, t, list(map(amount, s)), 0, 0) for t, s in zip(times, machines)]
     return int(np.sum(each, axis=0).max())
 
@@ -59,7 +59,7 @@ def _shares(machines: list[list[Line]], start: float, end: float) -> Figures:
     for samples in machines:
         during = [sample for sample in samples if start <= sample["time"] <= end]
         for before, after in zip(during, during[1:]):
-            ticks += Counter(after["ticks"]) - Counter(before["ticks"])
+            ticks.update({k: max(0, n - before["ticks"][k]) for k, n in after["ticks"].items()})
             seconds += after["time"] - before["time"]
             disk_s += max(0, after["disk_busy_s"] - before["disk_busy_s"])
             sent += max(0, after["sent_bytes"] - before["sent_bytes"])
