@@ -9,6 +9,7 @@
 #include "api/client/decoding.h"
 #include "api/export/hdf5.h"
 #include "api/reader/map_reader.h"
+#include "study/read_grain.h"
 
 namespace quorra::api {
 namespace {
@@ -80,9 +81,10 @@ std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& la
     const size_t shards =
         std::max(kFewestShardsInBlock, series / (size_t{shard_cells} * field.steps));
     const size_t chunk = file.chunk_cells(all_cells);
-    const size_t wanted = std::min({series, shards * shard_cells, size_t{all_cells}});
+    const size_t together = std::min(study::read_grain(field).steps, field.steps);
+    const size_t wanted = std::min({series / together, shards * shard_cells, size_t{all_cells}});
     const size_t cells = std::max<size_t>((wanted + chunk - 1) / chunk, 1) * chunk;
-    const size_t steps = std::max<size_t>(series / cells, 1);
+    const size_t steps = std::max<size_t>(series / cells / together, 1) * together;
     for (size_t cell = 0; cell < all_cells; cell += cells) {
       for (size_t step = 0; step < field.steps; step += steps) {
         Block block{field, step, std::min(steps, field.steps - step), cell,

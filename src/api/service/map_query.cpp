@@ -5,6 +5,7 @@
 #include "api/service/sensitivity.h"
 #include "platform/http/framing.h"
 #include "study/dry_value.h"
+#include "study/read_grain.h"
 
 namespace quorra::api {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 // Small enough to spread a map over a rank's threads, and to let other viewers in between.
 constexpr size_t kPartBytes = 4 << 20;
 constexpr size_t kMostStepsInPart = 1024;
+// A part may be so large if that saves a rank from reading the same bytes again.
+constexpr size_t kLargestPartBytes = 32 << 20;
 // A kept field's maps take a pass over every run's values. So many take about a second.
 constexpr size_t kMostKeptValuesInPart = 64 << 20;
 constexpr size_t kMostJsonValues = 1'000'000;
@@ -108,14 +111,12 @@ class MapQuery final : public Query {
         Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
 
-    series_in_part_ = kPartBytes / cell_bytes();
-    if (layout_.fields[field_].keep_values) {
-      series_in_part_ =
-          std::min(series_in_part_, kMostKeptValuesInPart / (snapshot.manifest.size() + 1));
-    }
+    size_parts(snapshot);
+    // A later question then finds in memory whatever the first had to count.
+    const std::vector<Patch> patches = cut_into_patches();
     std::vector<wire::Read> parts;
-    for (const Patch& patch : cut_into_patches()) {
-      for (const LayerPlan::Question& asked : layers_.questions) plan_patch(patch, asked, parts);
+    for (const LayerPlan::Question& asked : layers_.questions) {
+      for (const Patch& patch : patches) plan_patch(patch, asked, parts);
     }
     return parts;
   }
@@ -179,8 +180,32 @@ class MapQuery final : public Query {
       std::ranges::copy(bytes, values_ + (layer * count + series) * width_);
   }
 
+  void size_parts(const Snapshot& snapshot) {
+    size_t together = 1;  // the most steps that are asked for in a row, and are stored together
+    for (size_t first = 0; first < selection_.steps.size(); first = end_of_group(first))
+      together = std::max(together, end_of_group(first) - first);
+    series_in_part_ = std::clamp(grain_.cells * together, kPartBytes / cell_bytes(),
+                                 kLargestPartBytes / cell_bytes());
+    const study::Field& field = layout_.fields[field_];
+    if (field.keep_values && (weighting_ || !field.error)) {
+      series_in_part_ =
+          std::min(series_in_part_, kMostKeptValuesInPart / (snapshot.manifest.size() + 1));
+    }
+    cells_in_part_ = series_in_part_ / together + 1;
+  }
+
+  // Of the selected steps that are stored together with this one of them.
+  size_t end_of_group(size_t first) const {
+    const std::vector<uint32_t>& steps = selection_.steps;
+    size_t end = first + 1;
+    while (end < std::min<size_t>(steps.size(), first + grain_.steps) &&
+           steps[end] / grain_.steps == steps[first] / grain_.steps)
+      ++end;
+    return end;
+  }
+
   std::vector<Patch> cut_into_patches() const {
-    const uint64_t most = series_in_part_ + 1;
+    const uint64_t most = cells_in_part_;
     std::vector<Patch> patches;
     size_t position = 0;
     for (const Range& row : selection_.rows) {
@@ -207,12 +232,14 @@ class MapQuery final : public Query {
     question.end_cell = row.at(row.count - 1) + 1;
     question.stride = static_cast<uint32_t>(row.stride);
     const size_t at_once = std::clamp<size_t>(series_in_part_ / patch.cells(), 1, kMostStepsInPart);
-    for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
-      const size_t count = std::min(at_once, selection_.steps.size() - step);
-      const auto steps = selection_.steps.begin() + step;
+    for (size_t step = 0, end = 0; step < selection_.steps.size(); step = end) {
+      end = end_of_group(step);
+      while (end < selection_.steps.size() && end_of_group(end) - step <= at_once)
+        end = end_of_group(end);
+      const auto steps = selection_.steps.begin();
       parts.push_back({.shard = patch.shard,
                        .field = field_,
-                       .steps = {steps, steps + count},
+                       .steps = {steps + step, steps + end},
                        .question = question,
                        .rows = patch.rows,
                        .row_pitch = patch.pitch,
@@ -237,6 +264,7 @@ class MapQuery final : public Query {
   const study::Layout& layout_;
   const uint32_t field_;
   const study::Absence absence_{layout_, layout_.fields[field_]};
+  const study::ReadGrain grain_ = study::read_grain(layout_.fields[field_]);
   const size_t width_;
   const Selection selection_;
   const ScenarioChoice scenario_;
@@ -249,7 +277,7 @@ class MapQuery final : public Query {
   std::byte* values_ = nullptr;
   LayerPlan layers_;
   std::optional<estimator::Weighting> weighting_;
-  size_t series_in_part_ = 0;
+  size_t series_in_part_ = 0, cells_in_part_ = 0;
   std::vector<Target> targets_;  // of each part
 };
 

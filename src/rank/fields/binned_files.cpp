@@ -28,38 +28,50 @@ uint32_t windows_of(const estimator::Slab& slab) {
 
 }  // namespace
 
-void write_binned_section(const ShardArithmetic& arithmetic, const BundleRuns& runs, Bytes& out) {
+void add_strips(const RunValues& run, std::span<const SlabIndex> slabs, uint32_t strips,
+                uint32_t first_window, BlockWriter& block) {
   struct Codes {
     uint32_t layer;
     ByteView bytes;
   };
-  thread_local std::vector<std::vector<Codes>> by_strip;  // all empty between two runs
+  thread_local std::vector<std::vector<Codes>> by_strip;  // all empty between two calls
+  thread_local std::vector<uint32_t> wet;                 // likewise
   thread_local Bytes entry;
+  by_strip.resize(std::max<size_t>(by_strip.size(), strips));
+  for (uint32_t layer = 0; layer < slabs.size(); ++layer) {
+    binned::for_each_strip(run.part(slabs[layer]), [&](uint64_t strip, ByteView codes) {
+      QUORRA_CHECK(strip < strips);  // parts are checked as they arrive
+      if (by_strip[strip].empty()) wet.push_back(static_cast<uint32_t>(strip));
+      by_strip[strip].push_back({layer, codes});
+    });
+  }
+  for (const uint32_t strip : wet) {
+    entry.clear();
+    for (uint32_t next = 0; const auto& [layer, codes] : by_strip[strip]) {
+      for (; next < layer; ++next) put_number(0, entry);
+      put_sized(codes, entry);
+      ++next;
+    }
+    block.add(first_window + strip, entry);
+    by_strip[strip].clear();
+  }
+  wet.clear();
+}
+
+void split_entry(ByteView entry, uint32_t layers, std::vector<ByteView>& codes) {
+  Leb128Cursor cursor(entry);
+  for (uint32_t layer = 0; layer < layers; ++layer)
+    codes.push_back(cursor.ended() ? ByteView() : cursor.take(cursor.number()));
+  if (!cursor.ended()) throw CorruptData("a run has codes for too many steps");
+}
+
+void write_binned_section(const ShardArithmetic& arithmetic, const BundleRuns& runs, Bytes& out) {
   const std::span<const SlabIndex> slabs = arithmetic.bundles().slabs(runs.bundle);
   const estimator::Slab first = arithmetic.layout().slab(runs.shard, slabs.front());
-  by_strip.resize(std::max<size_t>(by_strip.size(), binned::strips_in(first.cells)));
   BlockWriter block(windows_of(first));
-  std::vector<uint32_t> wet;
   for (const RunValues& run : runs.runs) {
     block.add(kWindowOfIds, std::as_bytes(std::span(&run.id, 1)));
-    for (uint32_t layer = 0; layer < slabs.size(); ++layer) {
-      binned::for_each_strip(run.part(slabs[layer]), [&](uint64_t strip, ByteView codes) {
-        QUORRA_CHECK(strip < binned::strips_in(first.cells));  // parts are checked as they arrive
-        if (by_strip[strip].empty()) wet.push_back(static_cast<uint32_t>(strip));
-        by_strip[strip].push_back({layer, codes});
-      });
-    }
-    for (const uint32_t strip : wet) {
-      entry.clear();
-      for (uint32_t next = 0; const auto& [layer, codes] : by_strip[strip]) {
-        for (; next < layer; ++next) put_number(0, entry);
-        put_sized(codes, entry);
-        ++next;
-      }
-      block.add(kWindowOfFirstStrip + strip, entry);
-      by_strip[strip].clear();
-    }
-    wet.clear();
+    add_strips(run, slabs, binned::strips_in(first.cells), kWindowOfFirstStrip, block);
     block.end_run();
   }
   block.finish(out);
@@ -72,23 +84,30 @@ binned::Strip strip_of(const estimator::Slab& first, uint32_t strip, uint32_t la
 }
 
 BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleIndex bundle,
-                       RecipeTables& files, std::span<const uint32_t> strips, bool needs_run_ids)
+                       RecipeTables& files, std::span<const uint32_t> strips, bool needs_run_ids,
+                       const Start& start)
     : scenarios_(arithmetic.layout().scenarios),
       first_slab_(arithmetic.layout().slab(shard, arithmetic.bundles().slabs(bundle).front())),
       layers_(arithmetic.bundles().slabs(bundle).size()),
       first_section_(arithmetic.bundles().first_in_checkpoint(bundle)),
       files_(files),
-      counted_(files.recipe().checkpoint ? files.recipe().checkpoint->label().runs : 0),
+      checkpoint_(start.records > 0 ? nullptr : files.recipe().checkpoint),
+      counted_(start.records > 0 ? files.recipe().records[start.records - 1]->label().runs
+               : checkpoint_     ? checkpoint_->label().runs
+                                 : 0),
       of_scenarios_(scenarios_.count()),
       strips_(strips) {
-  read_counts();
+  if (checkpoint_) read_counts();
+  for (size_t i = 0; i < start.runs_by_scenario.size(); ++i)
+    of_scenarios_[i].counted = start.runs_by_scenario[i];
   const bool reads_ids = needs_run_ids || scenarios_.count() > 1;
   std::vector<uint32_t> windows;
   if (reads_ids) windows.push_back(kWindowOfIds);
   for (const uint32_t strip : strips) windows.push_back(kWindowOfFirstStrip + strip);
   std::vector<StoredBlock> blocks;
   uint32_t runs = counted_;
-  for (size_t index = 0; const SegmentPtr& record : files.recipe().records) {
+  for (size_t index = start.records;
+       const SegmentPtr& record : std::span(files.recipe().records).subspan(start.records)) {
     StoredBlock& block = blocks.emplace_back(StoredBlock{record.get(), runs});
     runs = record->label().runs;
     block.runs = runs - block.first_run;
@@ -109,7 +128,7 @@ BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleI
 void BinnedScan::read_counts() {
   of_scenarios_.front().counted = counted_;
   if (counted_ == 0 || scenarios_.count() == 1) return;
-  const StoredSegment& checkpoint = *files_.recipe().checkpoint;
+  const StoredSegment& checkpoint = *checkpoint_;
   const Buffer section = checkpoint.read(files_.checkpoint()[first_section_]);
   condemning(checkpoint, [&] {
     const auto counts = decode<std::vector<uint32_t>>(section.view());
@@ -146,6 +165,12 @@ std::vector<uint32_t> BinnedScan::runs_by_scenario() const {
   return runs;
 }
 
+uint32_t BinnedScan::later_runs() const {
+  uint32_t runs = 0;
+  for (const Scenario& scenario : of_scenarios_) runs += scenario.later;
+  return runs;
+}
+
 void BinnedScan::next() {
   strip_ = strips_.front();
   strips_ = strips_.subspan(1);
@@ -157,10 +182,7 @@ void BinnedScan::next() {
       for_each_wet_run(piece.contents.view(), block.runs, [&](uint32_t run, ByteView entry) {
         const uint32_t in_log = block.first_run + run - counted_;
         wet_.push_back({logged_.empty() ? Logged{0, in_log} : logged_[in_log], block.segment});
-        Leb128Cursor cursor(entry);
-        for (uint32_t layer = 0; layer < layers_; ++layer)
-          codes_.push_back(cursor.ended() ? ByteView() : cursor.take(cursor.number()));
-        if (!cursor.ended()) throw CorruptData("a record has codes for too many steps");
+        split_entry(entry, layers_, codes_);
       });
     });
   }
@@ -173,7 +195,7 @@ std::vector<Buffer> BinnedScan::read_summaries(uint32_t scenario, uint32_t first
   const auto extents = std::span(files_.checkpoint()).subspan(first, end_layer - first_layer);
   if (std::ranges::all_of(extents, [](const auto& extent) { return extent.section.bytes == 0; }))
     return {};
-  return files_.recipe().checkpoint->read(extents);
+  return checkpoint_->read(extents);
 }
 
 void BinnedScan::with_history(uint32_t scenario, uint32_t first_layer, binned::StepSet steps,
@@ -187,7 +209,8 @@ void BinnedScan::with_history(uint32_t scenario, uint32_t first_layer, binned::S
   const auto end = static_cast<uint32_t>(std::bit_width(steps.to_ulong()));
   QUORRA_CHECK(steps.any() && first_layer + end <= layers_);
   std::vector<Buffer> summaries;
-  if (own.counted > 0) summaries = read_summaries(scenario, first_layer + first, first_layer + end);
+  if (checkpoint_ && own.counted > 0)
+    summaries = read_summaries(scenario, first_layer + first, first_layer + end);
   for (size_t i = 0; i < summaries.size(); ++i) history.summaries[first + i] = summaries[i].view();
 
   std::vector<const StoredSegment*> records;  // of each of wet_runs_
@@ -208,8 +231,7 @@ void BinnedScan::with_history(uint32_t scenario, uint32_t first_layer, binned::S
     records.at(error.index)->set_impossible();
     throw;
   } catch (const CorruptData&) {
-    QUORRA_CHECK(!summaries.empty());
-    files_.recipe().checkpoint->set_impossible();
+    if (!summaries.empty()) checkpoint_->set_impossible();
     throw;
   }
 }

@@ -14,6 +14,12 @@
 
 namespace quorra::rank {
 
+// Adds a run's entries for these consecutive slabs of one field to the run that `block` is writing.
+void add_strips(const RunValues& run, std::span<const SlabIndex> slabs, uint32_t strips,
+                uint32_t first_window, BlockWriter& block);
+// Appends the codes that such an entry has for each of so many layers. Throws CorruptData.
+void split_entry(ByteView entry, uint32_t layers, std::vector<ByteView>& codes);
+
 // Appends the bundle's section of a record. It only sorts the runs' parts by strip.
 void write_binned_section(const ShardArithmetic& arithmetic, const BundleRuns& runs, Bytes& out);
 
@@ -24,17 +30,26 @@ estimator::binned::Strip strip_of(const estimator::Slab& first, uint32_t strip, 
 // time. Blocks, and throws CorruptData having set the segment at fault as damaged.
 class BinnedScan {
  public:
+  // For a caller that has counted the recipe's first records itself, and has the summaries.
+  struct Start {
+    size_t records;  // 0 to begin with the checkpoint
+    std::vector<uint32_t> runs_by_scenario;
+  };
+
   // The bundle has cells. `strips` ascend. `files` must outlive the scan.
   BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleIndex bundle,
-             RecipeTables& files, std::span<const uint32_t> strips, bool needs_run_ids);
+             RecipeTables& files, std::span<const uint32_t> strips, bool needs_run_ids,
+             const Start& start = {});
 
   // At the recipe's epoch.
   std::vector<uint32_t> runs_by_scenario() const;
+  // Those of the records that it reads.
+  uint32_t later_runs() const;
 
   // Goes on to the next of the strips.
   void next();
   // Gives `use` that strip's history in the chain that begins at this layer, with the summaries of
-  // `steps`.
+  // `steps` if it began with the checkpoint.
   void with_history(uint32_t scenario, uint32_t first_layer, estimator::binned::StepSet steps,
                     const std::function<void(const estimator::binned::History&)>& use);
 
@@ -45,7 +60,7 @@ class BinnedScan {
     uint32_t place = 0;  // among that scenario's
   };
   struct Scenario {
-    uint32_t counted = 0;  // by the checkpoint
+    uint32_t counted = 0;  // at the start
     uint32_t later = 0;
     std::vector<uint32_t> later_ids;
   };
@@ -63,7 +78,8 @@ class BinnedScan {
   const estimator::Slab first_slab_;
   const uint32_t layers_, first_section_;
   RecipeTables& files_;
-  const uint32_t counted_;  // by the checkpoint, in all scenarios
+  const SegmentPtr checkpoint_;  // null unless it begins with one
+  const uint32_t counted_;       // at its start, in all scenarios
   std::vector<Scenario> of_scenarios_;
   std::vector<Logged> logged_;  // empty if the runs' ids were not read
   WindowScan windows_;

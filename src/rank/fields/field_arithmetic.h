@@ -19,6 +19,7 @@ namespace quorra::rank {
 
 class BlockWriter;
 class PastState;
+class WatchedStrips;
 struct KeptShape;
 
 // One epoch's runs, for one bundle.
@@ -63,6 +64,7 @@ struct ReadSources {
   StatePtr state;
   std::shared_ptr<PastState> past;  // where to keep a state that has to be rebuilt
   Recipe recipe;
+  std::shared_ptr<WatchedStrips> watched;  // where to keep what is counted from that
   std::vector<SegmentPtr> kept;
   std::vector<RunId> manifest;
 };
