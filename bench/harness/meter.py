@@ -43,6 +43,7 @@ class Usage:
     cpu_s: float = 0  # user and system
     peak_bytes: int = 0  # resident
     written_bytes: int = 0
+    read_bytes: int = 0  # from the disk, and not from its cache
 
 
 def usage_of(process: psutil.Process) -> Usage:
@@ -51,7 +52,8 @@ def usage_of(process: psutil.Process) -> Usage:
         raise psutil.ZombieProcess(process.pid)
     peak_kib = int(status.partition("VmHWM:")[2].split()[0])
     cpu_clock = ~process.pid << 3 | 2  # as clock_getcpuclockid gives it; /proc counts in ticks
-    return Usage(time.clock_gettime(cpu_clock), peak_kib * 1024, process.io_counters().write_bytes)
+    io = process.io_counters()
+    return Usage(time.clock_gettime(cpu_clock), peak_kib * 1024, io.write_bytes, io.read_bytes)
 
 
 def bytes_on_disk(directory: Path) -> int:
@@ -125,4 +127,5 @@ class Meter:
             sum(usage.cpu_s for usage in usages),
             sum(usage.peak_bytes for usage in usages),
             sum(usage.written_bytes for usage in usages),
+            sum(usage.read_bytes for usage in usages),
         )
