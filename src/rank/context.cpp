@@ -58,7 +58,8 @@ void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)>
     if (job->refused) checkpoints_resume_at = loop.now() + kPauseAfterRefusal;
     if (job->done) std::exchange(job->done, nullptr)(job->sound);
     if (lane == Lane::kCompute) log.start_when_due();
-    const bool awaited = lane != Lane::kBackground && lane != Lane::kQuery;
+    const bool awaited =
+        lane != Lane::kBackground && lane != Lane::kQuery && lane != Lane::kCheckpoint;
     awaited&& jobs_running[lane] + jobs_running[Lane::kCompute] == 0 ? hurry() : changed();
   };
   for (size_t part = 0; part < parts; ++part) {

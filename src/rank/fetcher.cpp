@@ -190,6 +190,12 @@ bool Fetcher::urgent(ShardId shard) const {
   return order && order->urgent;
 }
 
+// A holder's log cannot be shortened without the download, so commits would come to wait for it.
+Lane Fetcher::download_lane(ShardId shard) const {
+  if (urgent(shard)) return Lane::kCopy;
+  return context_.appended().holds(context_.name(), shard) ? Lane::kCheckpoint : Lane::kBackground;
+}
+
 std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fetch& fetch) const {
   const protocol::LedgerState& ledger = context_.appended();
   // The log after the source's checkpoint is fetched while that checkpoint is still on its way.
@@ -366,7 +372,7 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
     fetch.distrusts_checkpoint = !sound;
     if (!sound) back_off(fetch);
   };
-  context_.run(urgent(part.shard) ? Lane::kCopy : Lane::kBackground, write, go_on);
+  context_.run(download_lane(part.shard), write, go_on);
 }
 
 void Fetcher::receive(Fetch& fetch, const wire::Archives& archives, Buffer payload) {
@@ -390,8 +396,7 @@ void Fetcher::receive(Fetch& fetch, const wire::Archives& archives, Buffer paylo
     ask_for_part(archives.shard, *fetch);
   };
   shards_.at(archives.shard)
-      .append(SegmentKind::kArchive, std::move(payload),
-              urgent(archives.shard) ? Lane::kCopy : Lane::kBackground, go_on);
+      .append(SegmentKind::kArchive, std::move(payload), download_lane(archives.shard), go_on);
 }
 
 Fetcher::Fetch* Fetcher::still_downloading(ShardId shard,

@@ -67,6 +67,7 @@ class Fetcher {
   protocol::Channel* channel_to(const RankName& rank);
   void hang_up(const RankName& rank);
   bool urgent(ShardId shard) const;
+  Lane download_lane(ShardId shard) const;
   bool take_turn(ShardId shard, Fetch& fetch);
   void resume_download(ShardId shard, Fetch& fetch);
   void ask_for_record(const Shard& shard, Fetch& fetch);

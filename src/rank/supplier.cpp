@@ -92,7 +92,7 @@ void Supplier::receive(protocol::ChannelId channel_id, const wire::GetCheckpoint
   }
   const auto part = std::make_shared<Buffer>();
   context_.run(
-      request.urgent ? Lane::kCopy : Lane::kBackground,
+      request.urgent ? Lane::kCopy : Lane::kCheckpoint,
       [file, part, offset = request.offset, verify = request.verify] {
         // Whoever fetches it checks it, but a damaged file would be fetched again and again.
         if (verify && !file->verify()) throw CorruptData("a damaged checkpoint");
@@ -115,7 +115,7 @@ void Supplier::receive(protocol::ChannelId channel_id, const wire::GetArchives& 
   cut_to_one_transfer(archives);
   const auto pieces = std::make_shared<std::vector<Buffer>>();
   context_.run(
-      request.urgent ? Lane::kCopy : Lane::kBackground,
+      request.urgent ? Lane::kCopy : Lane::kCheckpoint,
       [archives, pieces] {
         for (const SegmentPtr& archive : archives) pieces->push_back(archive->read_whole());
       },

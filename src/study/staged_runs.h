@@ -13,11 +13,13 @@ constexpr uint32_t kFewestRunsStaged = 10, kMostRunsStaged = 24;
 constexpr uint32_t kRunsDue = 32;
 
 // What a batch saves is passes over the state, so a larger state earns more staging. Small runs
-// finish in large batches, and their staging costs little (journal/rank-memory.md).
-constexpr uint64_t staging_that_pays(uint64_t bytes_per_run, uint64_t state) {
+// finish in large batches, and their staging costs little (journal/rank-memory.md). But
+// `coded_share` of a run is only copied to its record, and a batch of that saves just some syncs.
+constexpr uint64_t staging_that_pays(uint64_t bytes_per_run, uint64_t state, double coded_share) {
+  constexpr double kLeastOfValues = 512 << 20, kLeastOfCodes = 48 << 20;
   return std::max(
       std::clamp(state / 3, kFewestRunsStaged * bytes_per_run, kMostRunsStaged * bytes_per_run),
-      uint64_t{512} << 20);
+      uint64_t(kLeastOfValues + coded_share * (kLeastOfCodes - kLeastOfValues)));
 }
 
 // How many handoffs of this size a late primary asks for at once, and how many runs ahead. Each

@@ -33,6 +33,7 @@ BeyondSlots beyond_slots(const Layout& layout, uint32_t runs);
 BeyondSlots beyond_slots(const Layout& layout, const Field& field, uint32_t runs);
 
 // Of a rank's values. A longer epoch would save nothing, and its records are held three times over.
+// Codes do not count: only their records tell their size, and the budget for those limits them.
 constexpr double kMostEpochBytes = 650e6;
 
 // Keeps an epoch small, and within most_doubled(). It is the leader's: a shard folds whatever was

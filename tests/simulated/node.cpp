@@ -78,13 +78,15 @@ void Node::after(Duration delay, Task task) {
 }
 
 void Node::offload(Lane lane, Task work, Task done) {
-  const Duration typical = work_time * (lane == Lane::kBackground ? 10 : 1);
+  const bool is_housekeeping = lane == Lane::kBackground || lane == Lane::kCheckpoint;
+  const Duration typical = work_time * (is_housekeeping ? 10 : 1);
   // Bounded, so that the last job of a slow period does not outlast it by minutes.
   const auto wait = [this, typical] {
     if (!work_stalls) return Duration(world().below(2 * typical.count() + 1));
     return std::min<Duration>(world().around(typical), 50s);
   };
-  const Duration delay = lane == Lane::kBackground   ? background_delay
+  const Duration delay = lane == Lane::kBackground   ? background_delay + background_queue
+                         : lane == Lane::kCheckpoint ? background_delay
                          : lane == Lane::kLoad       ? load_delay
                          : lane == Lane::kCompute    ? compute_delay
                          : lane == Lane::kCommitDisk ? commit_disk_delay

@@ -60,7 +60,8 @@ class Node final : public Loop, public Network {
   // How long offloaded work typically waits to run, and then again to report.
   Duration work_time = 500us;
   bool work_stalls = true;      // now and then a wait is twenty times as long as the usual longest
-  Duration background_delay{};  // added to the first of the two waits
+  Duration background_delay{};  // added to the first of the two waits, for checkpoints too
+  Duration background_queue{};  // likewise, but only for Lane::kBackground
   Duration compute_delay{};     // likewise
   Duration commit_disk_delay{};
   Duration load_delay{};  // likewise

@@ -28,8 +28,9 @@ enum class Lane {
   kLoad,        // rebuilding a shard that is needed now: at least four, at a lower priority
   kCommitDisk,  // small synced writes that an acknowledgment waits for: several threads
   kCopy,        // copies that a shard is short of: few threads, to keep the disk's queue short
-  kBackground,  // checkpoints, copies and scrubbing: a few threads
+  kBackground,  // new copies and scrubbing: a few threads
   kQuery,       // answering viewers: a few threads
+  kCheckpoint,  // writing, sending and deleting what keeps logs short, since commits wait at last
 };
 
 // One thread of events. Every callback of a Loop, and of the Network and MetaStore that belong to

@@ -42,7 +42,8 @@ struct OsLoop::Parts {
               {"commit-disk", sizes.commit_disk},
               {"copy", sizes.copy},
               {"background", sizes.background, kLowPriority},
-              {"query", sizes.query, kLowPriority}} {}
+              {"query", sizes.query, kLowPriority},
+              {"checkpoint", sizes.checkpoint, kLowPriority}} {}
 
   void schedule(Time due, Task task) {
     const auto position = timed_tasks.emplace(due, std::move(task));
@@ -112,7 +113,7 @@ struct OsLoop::Parts {
   std::list<std::pair<Time, Task>> long_tasks;  // each with when it was given
   bool awaits_turn = false;
   bool is_releasing = false;
-  ThreadPool lanes[6];  // by Lane
+  ThreadPool lanes[7];  // by Lane
   ThreadPool lookups{"lookup", kLookupThreads};
 };
 

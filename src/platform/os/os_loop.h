@@ -22,6 +22,7 @@ struct LaneSizes {
   unsigned copy = 2;
   unsigned background = 2;  // at a lower priority
   unsigned query = 4;       // at a lower priority
+  unsigned checkpoint = 6;  // at a lower priority; up to four of them write checkpoints
 };
 
 // The real Loop. It is fit for a library: it installs no signal handler, its threads block all

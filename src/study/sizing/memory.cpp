@@ -216,9 +216,9 @@ double MemoryPlan::exact_maps(unsigned threads) const {
   return std::min(threads, kMostQueryThreads) * exact_map_;
 }
 
-// One checkpoint and the reads. None needs more than a few copies of what its shard has on disk.
+// The checkpoints and the reads. None needs more than a few copies of what its shard has on disk.
 double MemoryPlan::working_buffers(unsigned threads) const {
-  return (1 + std::min(threads, kMostQueryThreads)) *
+  return (checkpoints_at_once(threads) + std::min(threads, kMostQueryThreads)) *
          std::min(kWorkingBytes, kStatesInTransit * largest(1).on_disk);
 }
 
@@ -228,8 +228,9 @@ uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
 
 double MemoryPlan::buffered_staging(uint32_t primaries) const {
   if (study_.server.staging_memory) return double(study_.server.staging_memory);
-  return double(
-      staging_that_pays(uint64_t(std::ceil(slot(primaries))), uint64_t(largest(primaries).state)));
+  const Load load = largest(primaries);
+  return double(staging_that_pays(uint64_t(std::ceil(slot(primaries))), uint64_t(load.state),
+                                  load.logged_as_sent / std::max(load.run, 1.0)));
 }
 
 // As primary and as backup.

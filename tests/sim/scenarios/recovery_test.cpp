@@ -1,7 +1,6 @@
 // Recovery is prompt, and never waits for ever on one rank.
 #include <gmock/gmock.h>
 
-#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -122,13 +121,11 @@ TEST_F(Moving, CommitsAndCheckpointsGoOnWhileASlowRanksBackupsLoad) {
 }
 
 TEST_F(Moving, CheckpointsThatCommitsWaitForOvertakeBackgroundWork) {
-  known_issue("checkpoints queue behind other background work", "a run, with logs overgrown", [&] {
-    for (RankMachine& rank : study.ranks) rank.node().background_delay = kForEver;
-    for (RunId run = kRuns; run < study.shape.runs; ++run) {
-      const Solver& solver = study.launch(run);
-      study.await("a run, with logs overgrown", [&] { return solver.counted(); });
-    }
-  });
+  for (RankMachine& rank : study.ranks) rank.node().background_queue = kForEver;
+  for (RunId run = kRuns; run < study.shape.runs; ++run) {
+    const Solver& solver = study.launch(run);
+    study.await("a run, with logs overgrown", [&] { return solver.counted(); });
+  }
 }
 
 TEST_F(Moving, RankThatIsSilentForLessThanItsTimeoutKeepsItsShards) {

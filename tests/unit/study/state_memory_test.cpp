@@ -41,6 +41,13 @@ TEST(EpochCap, ASingleLargeStepEndsItsEpochsAtItsRounds) {
   EXPECT_EQ(EpochCap(layout).most_runs_after(Manifest(estimator->next_round(0, 1000) - 5)), 5);
 }
 
+TEST(EpochCap, CodesAreNotCountedAsFloats) {
+  Layout lockgate = layout_of(8'000'000, 120, 3);
+  EXPECT_EQ(EpochCap(lockgate).most_runs_after(Manifest(3000)), 1);
+  lockgate.fields[0].error = {.absolute = 0.01};
+  EXPECT_GE(EpochCap(lockgate).most_runs_after(Manifest(3000)), 128);
+}
+
 TEST(EpochCap, ASmallStateIsNotCapped) {
   const Layout layout = layout_of(250'000, 20, 4);
   EXPECT_GE(EpochCap(layout).most_runs_after(Manifest(30)), 128);

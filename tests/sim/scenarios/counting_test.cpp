@@ -1,0 +1,54 @@
+// A checkpoint of a binned field counts the log, which takes long. Runs should seldom wait for it.
+#include <gtest/gtest.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+// First checkpoints fall due between 18 and 48 runs.
+class SlowCounts : public testing::Test {
+ protected:
+  void slow_down(Duration delay) {
+    for (RankMachine& rank : study.ranks) rank.node().background_delay = delay;
+  }
+
+  SimulatedStudy study{{.ranks = 2,
+                        .runs = 100,
+                        .shards = 16,
+                        .binned = 1,
+                        .runs_worth_a_state = 16,
+                        .checkpoint_log_ratio = 2}};
+};
+
+TEST_F(SlowCounts, LogsGrowMeanwhileButNotWithoutEnd) {
+  slow_down(1h);
+  study.complete_runs(0, 56);
+  for (RunId run = 56; run < 64; ++run) {
+    study.launch(run);
+    study.world.run_for(1s);
+  }
+  EXPECT_FALSE(study.solvers.back().counted());
+}
+
+TEST_F(SlowCounts, SeveralShardsAreCountedAtOnce) {
+  slow_down(100s);
+  study.complete_runs(0, 50);
+  study.world.run_for(150s);
+  for (const auto& rank : study.status().ranks) EXPECT_EQ(rank.stats.checkpoints, 2);
+}
+
+TEST(LateShard, TakesManySmallRunsInAnEpochThoughItHasRoomForOneOfTheWorstSize) {
+  Shape shape{.runs = 40, .shard_cells = 2048, .binned = 1, .error_in_units = {1e3}};
+  shape.record_bytes = shape.layout().run_bytes({0, 6});
+  SimulatedStudy study(shape);
+  study.complete_runs(0, 4);
+  const Epoch before = study.status().epoch;
+  study.ranks[1].node().commit_disk_delay = 20s;
+  for (RunId run = 4; run < 28; ++run) study.launch(run);
+  study.await("every run", [&] { return std::ranges::all_of(study.solvers, &Solver::counted); });
+  EXPECT_LE(study.status().epoch - before, 12);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
