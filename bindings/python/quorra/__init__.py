@@ -1,5 +1,7 @@
 """Quorra: per-cell percentile maps of an ensemble of simulation runs, without storing the runs."""
 
+from typing import TYPE_CHECKING, Any
+
 from quorra.errors import (
     Abandoned,
     BadInput,
@@ -7,11 +9,15 @@ from quorra.errors import (
     OutcomeUnknown,
     QuorraError,
     Refused,
+    RunsFailed,
     Unavailable,
 )
 from quorra.hazard import hazard_curve
 from quorra.results import at_resolution, open
 from quorra.solver import Run, attach
+
+if TYPE_CHECKING:
+    from quorra.study import Study
 
 __all__ = [
     "Abandoned",
@@ -21,6 +27,8 @@ __all__ = [
     "QuorraError",
     "Refused",
     "Run",
+    "RunsFailed",
+    "Study",
     "Unavailable",
     "at_resolution",
     "attach",
@@ -29,8 +37,12 @@ __all__ = [
 ]
 
 
-def __getattr__(name: str) -> str:
-    """`__version__` is that of libquorra, which is not loaded until it is needed."""
+def __getattr__(name: str) -> Any:
+    """A solver needs neither of these, so they are loaded late. `__version__` is libquorra's."""
+    if name == "Study":
+        from quorra.study import Study
+
+        return Study
     if name != "__version__":
         raise AttributeError(f"module 'quorra' has no attribute '{name}'")
     from quorra._native import library

@@ -1,10 +1,11 @@
-"""The reading half of docs/reference/http-api.md. Every failure raises."""
+"""A client of docs/reference/http-api.md. Every failure raises."""
 
 from __future__ import annotations
 
 import contextlib
 import functools
 import http.client
+import json
 import re
 import ssl
 import subprocess
@@ -41,8 +42,10 @@ class Stopped(Unavailable):
     """The study's servers have stopped, so waiting would not help."""
 
 
-def _get(connection: http.client.HTTPConnection, target: str, headers: dict[str, str]) -> bytes:
-    connection.request("GET", target, headers=headers)
+def _get(
+    connection: http.client.HTTPConnection, target: str, headers: dict[str, str], post: Any = None
+) -> bytes:
+    connection.request("POST" if post else "GET", target, post and json.dumps(post), headers)
     response = connection.getresponse()
     _answers.require(response.length is not None and response.length <= _MOST_ANSWER_BYTES, target)
     body = response.read()  # raises if it is cut short
@@ -135,8 +138,9 @@ class Api:
             return False
         return True
 
-    def json(self, target: str) -> Any:
-        answer = _answers.read_json(target, self._get(target))
+    def json(self, target: str, post: Any = None) -> Any:
+        """`post` may be sent more than once."""
+        answer = _answers.read_json(target, self._get(target, post))
         bookmark = str(answer.get("bookmark", ""))
         _answers.require(bool(re.fullmatch("([0-9a-f]{32})?", bookmark)), target)
         self._bookmark = max(self._bookmark, bookmark)
@@ -173,13 +177,13 @@ class Api:
         joint = "&" if "?" in target else "?"
         return f"{target}{joint}bookmark={self._bookmark}" if self._bookmark else target
 
-    def _get(self, target: str) -> bytes:
+    def _get(self, target: str, post: Any = None) -> bytes:
         last_seen = time.monotonic()
         deadline = None if self._patience is None else last_seen + self._patience
         target = self._with_bookmark(target)
         while True:
             try:
-                return self._get_from_any(target)
+                return self._get_from_any(target, post)
             except _Slow:
                 last_seen = time.monotonic()
                 if self._patience is not None and deadline and last_seen > deadline:
@@ -200,12 +204,12 @@ class Api:
     def _has_stopped(self, gone_for: float) -> bool:
         return has_stopped(self.directory) if self.directory else gone_for > _RESTART_S
 
-    def _get_from_any(self, target: str) -> bytes:
+    def _get_from_any(self, target: str, post: Any = None) -> bytes:
         trouble: Unavailable = _Gone("no coordinator is running. Start the study with `quorra up`.")
         leaders: dict[str, Any] = {}
         for url in sorted(self._urls(), key=lambda url: url != self._last_url):
             try:
-                return self._get_from(url, target, leaders)
+                return self._get_from(url, target, leaders, post)
             except Unavailable as error:
                 trouble = error if isinstance(trouble, _Gone) else trouble
         self._complain(leaders)
@@ -219,7 +223,7 @@ class Api:
                     self._get_from(url, f"/v1/leader?missed={quote(leader, errors='replace')}", {})
 
     @delaying_forks()
-    def _get_from(self, url: str, target: str, leaders: dict[str, Any]) -> bytes:
+    def _get_from(self, url: str, target: str, leaders: dict[str, Any], post: Any = None) -> bytes:
         """If the coordinator answers at all, `leaders[url]` becomes the leader that it names."""
         headers = {"Authorization": f"Bearer {self._token}"}
         if url != self._tunnel:
@@ -232,7 +236,7 @@ class Api:
                 leaders[url] = self._greet(connection, url, headers)
                 connection.sock.settimeout(_ANSWER_TIMEOUT_S)
                 try:
-                    return _get(connection, target, headers)
+                    return _get(connection, target, headers, post)
                 except TimeoutError:
                     raise _Slow from None
         except (OSError, http.client.HTTPException) as error:

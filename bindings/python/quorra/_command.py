@@ -4,11 +4,16 @@ import os
 import shutil
 import signal
 import stat
+import subprocess
 import sys
+import warnings
 from pathlib import Path
+
+from quorra.errors import BadInput, QuorraError
 
 _PACKAGE = Path(__file__).resolve().parent
 _FROM_PIP = _PACKAGE / "bundle" / "bin" / "quorra"
+_REFUSED, _OUTSIDE_STATED_ERROR = 2, 3  # exit codes
 
 
 def _has_trusted_bin(prefix: Path) -> bool:
@@ -29,6 +34,25 @@ def find_program() -> str | None:
         *(folder / "bin" for folder in prefix if _has_trusted_bin(folder)),
     ]
     return shutil.which("quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()]))
+
+
+def run_program(directory: Path, *arguments: str | Path) -> str:
+    """Gives a command for that study, and returns its output. Raises BadInput if it is refused."""
+    program = find_program()
+    if program is None:
+        raise QuorraError(
+            f"only the `quorra` program can start the study in {directory}, or tell whether its "
+            "maps.nc is up to date.\n  Put it on the PATH, or open that file with xarray."
+        )
+    command = [program, *arguments, "--dir", directory]
+    done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+    if done.returncode not in (0, _OUTSIDE_STATED_ERROR):
+        kind = BadInput if done.returncode == _REFUSED else QuorraError
+        raise kind(done.stderr.strip().removeprefix("error: "))
+    for line in done.stderr.splitlines():
+        if line.startswith("warning: "):
+            warnings.warn(line.removeprefix("warning: "), stacklevel=4)
+    return done.stdout
 
 
 def main() -> None:

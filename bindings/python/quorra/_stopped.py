@@ -9,10 +9,8 @@ import json
 import mmap
 import os
 import shutil
-import subprocess
 import tempfile
 import threading
-import warnings
 import weakref
 from pathlib import Path
 from typing import Any, Callable, Sequence
@@ -23,7 +21,7 @@ from numpy.typing import NDArray
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from quorra._basis import Basis, basis_of, check_basis
-from quorra._command import find_program
+from quorra._command import run_program
 from quorra._folder import held
 from quorra._lazy import Indices, LazyArray, Selection, checked
 from quorra._netcdf_settings import only_own_settings
@@ -31,30 +29,12 @@ from quorra.errors import Expired, QuorraError, Unavailable
 
 # NetCDF is not safe for threads, and xarray's own lock covers only the reading of values.
 _NETCDF = threading.RLock()
-_OUTSIDE_STATED_ERROR = 3  # an exit code, with which the file is written and has the warning
-
-
-def _quorra(directory: Path, *arguments: str) -> str:
-    program = find_program()
-    if program is None:
-        raise QuorraError(
-            f"the study in {directory} is stopped, and only the `quorra` program can tell whether "
-            "its maps.nc is up to date.\n  Put it on the PATH, or open that file with xarray."
-        )
-    command = [program, *arguments, "--dir", str(directory)]
-    done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
-    if done.returncode not in (0, _OUTSIDE_STATED_ERROR):
-        raise QuorraError(done.stderr.strip().removeprefix("error: "))
-    for line in done.stderr.splitlines():
-        if line.startswith("warning: "):
-            warnings.warn(line.removeprefix("warning: "), stacklevel=4)
-    return done.stdout
 
 
 def has_stopped(directory: Path) -> bool:
     """Whether no process is left that could answer, or start one that would."""
     try:
-        nodes = json.loads(_quorra(directory, "status", "--json"))["nodes"]
+        nodes = json.loads(run_program(directory, "status", "--json"))["nodes"]
     except QuorraError:
         return False  # for all that can be told
     return not any(node["running"] for node in nodes)
@@ -75,7 +55,7 @@ def basis_on_disk(directory: Path) -> Basis | None:
 
 @functools.lru_cache(maxsize=64)
 def _ask_once(directory: Path, arguments: tuple[str, ...], *_versions: int) -> str:
-    return _quorra(directory, *arguments)
+    return run_program(directory, *arguments)
 
 
 @functools.cache
@@ -259,7 +239,7 @@ def current_maps(directory: Path, percentiles: Sequence[float] = ()) -> xr.Datas
 
 
 def _fresh_maps(directory: Path, percentiles: Sequence[float]) -> xr.Dataset:
-    _quorra(directory, "export", "--if-stale")
+    run_program(directory, "export", "--if-stale")
     with _NETCDF:
         maps = xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
     if {*percentiles} <= {*maps.percentile.values}:
@@ -268,7 +248,7 @@ def _fresh_maps(directory: Path, percentiles: Sequence[float]) -> xr.Dataset:
     folder = Path(tempfile.mkdtemp(prefix="quorra-percentiles-"))
     file = _Scratch(folder / "maps.nc")
     weakref.finalize(file, _remove, folder, os.getpid())
-    _quorra(directory, "export", file, f"--percentile={','.join(map(str, percentiles))}")
+    run_program(directory, "export", file, f"--percentile={','.join(map(str, percentiles))}")
     with _NETCDF:
         return xr.open_dataset(file, engine=_SavedStudy)
 

@@ -27,3 +27,9 @@ class Unavailable(QuorraError):
 
 class Expired(QuorraError):
     """The dataset's epoch is no longer kept, or an edit has changed its maps. Open it again."""
+
+
+class RunsFailed(QuorraError):
+    """Some runs of `Study.map` did not count. `errors` has the last exception of each, by id."""
+
+    errors: dict[int, BaseException]

@@ -1,0 +1,66 @@
+"""Tells whether a function is still the one whose runs have counted."""
+
+from __future__ import annotations
+
+import dis
+import functools
+import hashlib
+import inspect
+from pathlib import Path
+from types import CodeType, FunctionType
+from typing import Any, Callable, Iterator
+
+import numpy as np
+
+_PLAIN = int, float, complex, str, bytes, np.generic, Path
+
+
+def digest_of(function: Callable[..., Any]) -> str:
+    """Of its code, its bound arguments, and the numbers, texts and functions of its own module that
+    it names. Comments make no difference, and nor does starting the program again."""
+    return hashlib.sha256(repr(_described(function, set())).encode()).hexdigest()[:16]
+
+
+def _globals_read(code: CodeType) -> Iterator[str]:
+    yield from (each.argval for each in dis.get_instructions(code) if each.opname == "LOAD_GLOBAL")
+    for inner in filter(inspect.iscode, code.co_consts):
+        yield from _globals_read(inner)
+
+
+def _named_by(function: FunctionType) -> list[Any]:
+    """A list or an array that it names is left out, since that may be its own scratch space."""
+    values = [cell.cell_contents for cell in function.__closure__ or ()]
+    values += map(function.__globals__.get, _globals_read(function.__code__))
+    return [
+        value
+        for value in values
+        if isinstance(value, (*_PLAIN, tuple))
+        or (inspect.isfunction(value) and value.__module__ == function.__module__)
+    ]
+
+
+def _described(value: Any, seen: set[FunctionType]) -> Any:
+    if isinstance(value, _PLAIN):
+        return repr(value)
+    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
+        return value.shape, hashlib.sha256(value.tobytes()).hexdigest()
+    if isinstance(value, (list, tuple)):
+        return [_described(each, seen) for each in value]
+    if isinstance(value, (dict, set, frozenset)):
+        items = value.items() if isinstance(value, dict) else value
+        return sorted(repr(_described(item, {*seen})) for item in items)
+    if isinstance(value, CodeType):
+        return value.co_code, value.co_names, _described(value.co_consts, seen)
+    if isinstance(value, functools.partial):
+        return _described([value.func, value.args, value.keywords], seen)
+    if inspect.ismethod(value):
+        return _described(value.__func__, seen)
+    if isinstance(value, FunctionType):
+        if value in seen:
+            return value.__name__
+        seen.add(value)
+        parts = [value.__code__, value.__defaults__, value.__kwdefaults__, _named_by(value)]
+        return _described([*parts, getattr(value, "__wrapped__", None)], seen)
+    call = getattr(type(value), "__call__", None)
+    inner = getattr(value, "__wrapped__", call if inspect.isfunction(call) else None)
+    return _described(inner, seen) if inner else type(value).__qualname__

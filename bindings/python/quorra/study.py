@@ -1,0 +1,305 @@
+"""A whole study from Python: its servers, its runs and its maps."""
+
+from __future__ import annotations
+
+import fcntl
+import json
+import os
+import queue
+import random
+import time
+from collections import Counter, deque
+from concurrent.futures import BrokenExecutor, Executor, Future, wait
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Callable, Mapping, Sequence
+
+import numpy as np
+import numpy.typing as npt
+
+from quorra import results
+from quorra._api import Api
+from quorra._calls import Call
+from quorra._command import run_program
+from quorra._digests import digest_of
+from quorra._samples import Samples, Table
+from quorra.errors import BadInput, QuorraError, Refused, RunsFailed
+
+if TYPE_CHECKING:
+    import xarray
+
+_MOST_SUBMITTED = 10_000
+_FAILURES_OF_A_BROKEN_FUNCTION = 10
+_SET_BY_MAP = "runs.count", "runs.command", "runs.stop_at", "design", "parameters", "scenarios"
+
+
+class Study:
+    """A study whose runs are calls of a Python function. docs/guide/python.md has an example.
+
+    `directory` is made if need be, and an existing study there goes on. The other arguments are
+    the keys of a study file, with a dictionary for each table. The first `map` starts the servers.
+    Leaving a `with` block, or `close`, writes the directory's maps.nc and stops them.
+    Not thread-safe. One process at a time may use a directory.
+    """
+
+    def __init__(self, directory: str | os.PathLike[str], **keys: Any) -> None:
+        self.directory = Path(directory).absolute()
+        for key in _SET_BY_MAP:
+            table, _, name = key.rpartition(".")
+            if name in (keys.get(table, {}) if table else keys):
+                raise BadInput(f"a Study takes its runs from map(), so leave out {key}.")
+        if "cells" not in keys and "nodes" not in keys:
+            raise BadInput("a Study needs the number of cells, as in cells=4000.")
+        self._keys: dict[str, Any] = {"name": self.directory.name, "steps": 1, **keys}
+        # A function that returns all its steps at once sends nothing until then.
+        self._keys["runs"] = {"step_timeout": "1000h", **keys.get("runs", {})}
+        self._definition = _toml(self._keys)  # now, since paths go by the present directory
+        self._folder = self.directory / "python"
+        self._lock: int | None = None
+        self._given: Table | None = None  # to the servers, if this object has started them
+
+    def map(
+        self,
+        function: Callable[..., Any],
+        samples: Any,
+        *,
+        executor: Executor | None = None,
+        names: Sequence[str] | None = None,
+        cell_ids: npt.ArrayLike | None = None,
+        same_model: bool = False,
+    ) -> list[int]:
+        """Counts one run for each sample, and returns their ids, in the samples' order.
+
+        Samples that an earlier call was given are not counted again, so the same call resumes.
+
+        Args:
+            function: returns a run's values as [step, cell], or yields one step at a time. With
+                several fields, it gives a dictionary of them.
+            samples: an array with a row for each run, which `function` gets as its one argument.
+                Or a DataFrame, or dictionaries of inputs, which it gets by name.
+            executor: makes the calls, which otherwise are made here, one after another.
+            names: of an array's columns; by default x0, x1 and so on.
+            cell_ids: the id of each value in a step, if they are not simply in order.
+            same_model: declares that a change of `function` alters no result.
+
+        Raises RunsFailed, once all the others have counted, if some runs failed in every attempt.
+        """
+        if not callable(function):
+            raise BadInput(f"map() takes a function first, and was given {type(function)}.")
+        given = Samples.of(samples, names)
+        before, table = self._table(), self._table()
+        runs = table.runs_of(given)
+        # A function that is refused must add no runs, since the study would wait for them.
+        self._define(before if before.rows else table)
+        api = Api.of_directory(self.directory, None)
+        _offer(api, function, same_model)
+        self._define(table)
+        if cell_ids is None:
+            cell_ids = self._keys.get("cells", self._keys.get("nodes"))
+        call = Call(self.directory, function, cell_ids)
+        attempts = _Attempts(api, executor or _Here(), self._keys["runs"].get("stop_early", True))
+        attempts.make(call, given, runs)
+        return runs
+
+    @property
+    def maps(self) -> xarray.Dataset:
+        """The maps of all the runs that have counted, as `quorra.open` gives them."""
+        return results.open(self.directory)
+
+    def close(self) -> None:
+        """Writes maps.nc and stops the servers. A later `map` starts them again."""
+        try:
+            if self._given is not None:
+                try:
+                    if Api.of_directory(self.directory, None).json("/v1/status")["committed"]:
+                        run_program(self.directory, "export")
+                finally:
+                    run_program(self.directory, "down")
+        finally:
+            self._given = None
+            if self._lock is not None:
+                os.close(self._lock)
+                self._lock = None
+
+    def __enter__(self) -> Study:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _table(self) -> Table:
+        if self._lock is None:
+            if (self.directory / "secret").exists() and not self._folder.exists():
+                raise BadInput(
+                    f"{self.directory} holds a study that has a study file of its own.\n"
+                    "  Read it with quorra.open, or give this Study a new directory."
+                )
+            self.directory.mkdir(0o700, parents=True, exist_ok=True)
+            self._folder.mkdir(exist_ok=True)
+            lock = os.open(self._folder / "lock", os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # which no forked worker inherits
+            except OSError:
+                os.close(lock)
+                raise QuorraError(
+                    f"another process has a Study open in {self.directory}. Close that one first."
+                ) from None
+            self._lock = lock
+        return Table.read(self._folder / "table.json")
+
+    def _define(self, table: Table) -> None:
+        """Gives the servers this table. It is saved first, so that no run's id is given twice."""
+        if table == self._given:
+            return
+        saved, file = self._folder / "table.json", self._folder / "study.toml"
+        before = saved.read_text() if saved.exists() else None
+        _replace(saved, table.as_json())
+        _replace(self._folder / "samples.csv", table.as_csv())
+        design = f'design.table = "samples.csv"\ndesign.text = {_toml_value(table.text_columns())}'
+        _replace(file, f"{self._definition}runs.count = {len(table.rows)}\n{design}\n")
+        try:
+            run_program(self.directory, "up", file)
+        except BadInput:
+            saved.unlink() if before is None else _replace(saved, before)
+            raise
+        self._given = table
+
+
+def _offer(api: Api, function: Callable[..., Any], same_model: bool) -> None:
+    parts = {"the function": digest_of(function)}
+    if api.json("/v1/models", {"parts": parts, "same": same_model})["parts"] != parts:
+        raise BadInput(
+            "this function differs from the one whose runs have counted, so no run was started.\n"
+            "  A map must hold the runs of one model. Give the Study a new directory, or, if the "
+            "change alters no result, call map with same_model=True."
+        )
+
+
+class _Here(Executor):
+    def submit(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future[Any]:
+        future: Future[Any] = Future()
+        try:
+            future.set_result(function(*args, **kwargs))
+        except Exception as error:
+            future.set_exception(error)
+        return future
+
+
+class _Attempts:
+    """Submits runs until each has counted or has used its attempts. The servers say which."""
+
+    def __init__(self, api: Api, executor: Executor, stop_early: bool) -> None:
+        self._api, self._executor, self._stop_early = api, executor, stop_early
+        self._errors: dict[int, BaseException] = {}
+
+    def make(self, call: Call, samples: Samples, runs: list[int]) -> None:
+        counted = set(self._api.json("/v1/manifest")["run_ids"])
+        index_of = {run: index for index, run in enumerate(runs) if run not in counted}
+        # Maps that are read meanwhile are then of a fair sample, however the samples were sorted.
+        waiting = deque(random.Random(len(runs)).sample(list(index_of), len(index_of)))
+        most_attempts = self._give_attempts_anew(set(waiting))
+        tries: Counter[int] = Counter()
+        submitted: dict[Future[None], int] = {}
+        ended: queue.SimpleQueue[Future[None]] = queue.SimpleQueue()
+        any_counted = False
+        try:
+            while waiting or submitted:
+                if waiting and ended.empty() and len(submitted) < _MOST_SUBMITTED:
+                    run = waiting.popleft()
+                    future = self._executor.submit(call, run, *samples.arguments(index_of[run]))
+                    submitted[future] = run
+                    future.add_done_callback(ended.put)
+                    continue
+                future = ended.get()
+                run = submitted.pop(future)
+                if self._counted(run, future):
+                    any_counted = True
+                    continue
+                tries[run] += 1
+                if tries[run] < most_attempts:
+                    waiting.append(run)
+                if self._stop_early and not any_counted and self._looks_broken():
+                    raise self._failure("none has counted, so the rest were not started")
+        except BrokenExecutor as error:
+            raise type(error)(
+                f"{error}\n  No run was lost. Repeat the call with a new executor, to go on."
+            ) from error
+        finally:
+            wait([future for future in submitted if not future.cancel()])
+        if self._errors:
+            raise self._failure("the maps are without them")
+
+    def _give_attempts_anew(self, runs: set[int]) -> int:
+        """Returns how many attempts a run has."""
+        first = 0
+        while first is not None:
+            page = self._api.json(f"/v1/runs?state=failed&limit=1000&first={first}")
+            if failed := [each["run"] for each in page["runs"] if each["run"] in runs]:
+                self._api.json("/v1/retries", {"runs": failed})
+            first = page["next"]
+        return page["settings"]["max_attempts"]
+
+    def _counted(self, run: int, future: Future[None]) -> bool:
+        self._errors.pop(run, None)
+        error = future.exception()
+        if error is None:
+            return True
+        if isinstance(error, (BrokenExecutor, KeyboardInterrupt)):
+            raise error
+        # Its attempt, or one of an earlier program that was killed, may not have been ended yet.
+        while (state := self._api.json(f"/v1/runs/{run}")["state"]) == "running":
+            time.sleep(0.05)
+        if state != "committed":
+            self._errors[run] = error
+        return state == "committed"
+
+    def _looks_broken(self) -> bool:
+        own = [error for error in self._errors.values() if not isinstance(error, Refused)]
+        return len(own) >= _FAILURES_OF_A_BROKEN_FUNCTION
+
+    def _failure(self, consequence: str) -> RunsFailed:
+        errors = dict(sorted(self._errors.items()))
+        run, first = next(iter(errors.items()))
+        failure = RunsFailed(
+            f"{len(errors)} of the runs failed, and {consequence}. "
+            f"Run {run} raised {type(first).__name__}: {first}\n"
+            "  Repeat the call to try them again."
+        )
+        failure.errors, failure.__cause__ = errors, first
+        return failure
+
+
+def _replace(file: Path, text: str) -> None:
+    draft = file.with_suffix(".new")
+    with draft.open("w", encoding="utf-8") as stream:
+        stream.write(text)
+        stream.flush()
+        os.fsync(stream.fileno())
+    draft.replace(file)
+
+
+def _toml(keys: Mapping[str, Any], above: str = "") -> str:
+    """A line for each value, with its whole dotted key. A value of None is left out."""
+    lines = []
+    for key, value in keys.items():
+        name = above + _toml_value(str(key))
+        if isinstance(value, Mapping) and value:
+            lines.append(_toml(value, name + "."))
+        elif value is not None:
+            is_path = key in ("file", "table") and isinstance(value, str)
+            lines.append(f"{name} = {_toml_value(Path(str(value)) if is_path else value)}\n")
+    return "".join(lines)
+
+
+def _toml_value(value: Any) -> str:
+    value = value.tolist() if isinstance(value, (np.ndarray, np.generic)) else value
+    if isinstance(value, os.PathLike):
+        value = os.path.abspath(value)
+    if isinstance(value, (bool, str)):
+        return json.dumps(value, ensure_ascii=False)
+    if isinstance(value, (int, float)):
+        return repr(value)
+    if isinstance(value, Mapping):
+        return "{" + ", ".join(_toml(value).split("\n")[:-1]) + "}"
+    if isinstance(value, (list, tuple, range)):
+        return "[" + ", ".join(map(_toml_value, value)) + "]"
+    raise BadInput(f"a study's keys take numbers, texts, lists and dictionaries, not {value!r}.")
