@@ -101,11 +101,16 @@ typedef struct quorra_options {
    * See journal/mesh-fingerprint.md. */
   const double* centres;
   size_t axes;
+  /* How many threads may code a step of a field that has an absolute_error, counting the caller's.
+   * 0: $QUORRA_THREADS, or 1. It is off because only the solver knows which cores are idle during a
+   * send. Set it if one process sends millions of values a second. See
+   * journal/coding-in-the-solver.md. */
+  uint32_t threads;
 } quorra_options;
 
 /* The defaults: `quorra_options options = QUORRA_OPTIONS_INIT;` */
 #define QUORRA_OPTIONS_INIT \
-  { sizeof(quorra_options), NULL, -1, 0, 0.0, 0, NULL, NULL, NULL, 0 }
+  { sizeof(quorra_options), NULL, -1, 0, 0.0, 0, NULL, NULL, NULL, 0, 0 }
 
 /* Collective. Begins an attempt, waiting for as long as the study asks new runs to wait.
  *

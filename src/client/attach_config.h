@@ -16,6 +16,7 @@ struct AttachConfig {
   protocol::Admit attempt;
   double patience_s = 0;
   uint64_t memory_bytes = 0;
+  uint32_t threads = 1;      // that code its values
   std::string notify;        // where the FinishNotice goes, or empty
   uint32_t claim_token = 0;  // of attempt.claim
   bool over_memory = false;  // the run must be spilled, or else be unbuffered
@@ -23,8 +24,8 @@ struct AttachConfig {
   bool may_yet_fit = false;
   std::string timeline;
   std::string model;  // see study::kModelVariable
-  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify, claim_token, over_memory,
-                may_yet_fit, timeline, model)
+  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, threads, notify, claim_token,
+                over_memory, may_yet_fit, timeline, model)
 };
 
 // Accepts null, and the options of any version of the header.

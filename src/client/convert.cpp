@@ -17,8 +17,7 @@ HWY_BEFORE_NAMESPACE();
 namespace quorra::client::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-constexpr size_t kStreamedFrom = 4096;    // fewer values do not repay the wait at the end
-constexpr size_t kReadAheadBytes = 4096;  // the processor's own prefetching stops at each page
+constexpr size_t kStreamedFrom = 4096;  // fewer values do not repay the wait at the end
 
 template <class T>
 size_t before_next_line(const T* values) {

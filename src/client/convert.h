@@ -24,6 +24,9 @@ bool fits(double value) {
 // memory that they replace.
 enum class Stores { kCached, kStreamed };
 
+// convert() fetches so far ahead, since the processor's own prefetching stops at each page.
+constexpr size_t kReadAheadBytes = 4096;
+
 // Returns false if any value does not fit, and `out` is then undefined. Into a float, the result is
 // that of narrow(). Call it under a DefaultArithmetic.
 bool convert(const double* in, float* out, size_t count, Stores stores = Stores::kCached);

@@ -47,67 +47,64 @@ Footprint agree_on_footprint(SolverGroup& group, const study::Place& place, uint
 }
 
 PartialBlock::PartialBlock(const study::Layout& layout, study::ShardRange block, SlabIndex slab,
-                           std::span<const Piece> present, ByteView values, double outside)
+                           const PresentCells& present, ByteView values, double outside)
     : layout_(layout),
       block_(block),
       slab_(slab),
       width_(layout.value_bytes_of(slab)),
       outside_(outside),
       present_(present),
-      values_(values.data()) {}
+      values_(values) {}
 
-SlabCoder::Cells PartialBlock::next_shard(uint32_t cells) {
-  const uint32_t first = first_cell_, end = first_cell_ += cells;
-  const std::byte* const values = values_;
-  spans_.clear();
-  for (; !present_.empty() && present_[0].offset < end; present_ = present_.subspan(1)) {
-    const uint32_t from = std::max(first, present_[0].offset);
-    const uint32_t piece_end = present_[0].offset + present_[0].count;
-    spans_.push_back({from - first, std::min(end, piece_end) - from});
-    values_ += spans_.back().count * width_;
-    if (piece_end > end) break;
+PartialBlock::Cells PartialBlock::among(uint32_t first, uint32_t cells) const {
+  const std::span<const Piece> pieces = present_.pieces();
+  const auto end_of = [](const Piece& piece) { return piece.offset + piece.count; };
+  Cells some;
+  for (auto piece = std::ranges::upper_bound(pieces, first, {}, end_of);
+       piece != pieces.end() && piece->offset < first + cells; ++piece) {
+    const uint32_t from = std::max(first, piece->offset);
+    if (some.present.empty()) some.values = values_.data() + present_.position_of(from) * width_;
+    some.present.push_back({from - first, std::min(first + cells, end_of(*piece)) - from});
   }
-  return {spans_, values};
+  return some;
 }
 
-ByteView PartialBlock::filled(SlabCoder::Cells some, uint32_t cells) {
-  filled_.resize(cells * width_);
+ByteView PartialBlock::filled(const Cells& some, uint32_t cells, Bytes& room) const {
+  room.resize(cells * width_);
   if (width_ == sizeof(float)) {
-    std::fill_n(reinterpret_cast<float*>(filled_.data()), cells, static_cast<float>(outside_));
+    std::fill_n(reinterpret_cast<float*>(room.data()), cells, static_cast<float>(outside_));
   } else {
-    std::fill_n(reinterpret_cast<double*>(filled_.data()), cells, outside_);
+    std::fill_n(reinterpret_cast<double*>(room.data()), cells, outside_);
   }
-  for (const auto [first, count] : some.present) {
-    std::copy_n(some.values, count * width_, &filled_[first * width_]);
-    some.values += count * width_;
-  }
-  return filled_;
+  for (const std::byte* next = some.values; const auto [first, count] : some.present)
+    std::copy_n(std::exchange(next, next + count * width_), count * width_, &room[first * width_]);
+  return room;
 }
 
-SlabValues PartialBlock::coded(SlabCoder& coder) {
+SlabValues PartialBlock::coded(SlabCoder& coder) const {
   const bool is_dry =
       outside_ == study::dry_value(layout_, layout_.fields[layout_.field_of(slab_)]);
-  estimator::binned::CellSpan all;
-  return coder.code(slab_, [&](uint32_t cells) {
-    const SlabCoder::Cells some = next_shard(cells);
-    if (is_dry) return some;
-    all = {0, cells};
-    return SlabCoder::Cells{{&all, 1}, filled(some, cells).data()};
+  return coder.code(slab_, [&](const SlabCoder::Shard& shard) {
+    const Cells some = among(shard.first_cell, shard.shape.cells);
+    if (is_dry) return shard.code(some.present, some.values);
+    Bytes room;
+    shard.code_all(filled(some, shard.shape.cells, room).data());
   });
 }
 
-SlabValues PartialBlock::sparse(Buffer room) {
+SlabValues PartialBlock::sparse(Buffer room) const {
   std::vector<uint64_t> starts = {0};
-  Bytes scratch;
+  Bytes whole, scratch;
   ByteView part;
+  uint32_t first_cell = 0;
   uint32_t untouched_cells = 0;  // if `part` is that of an untouched shard, which others can share
   for (ShardId shard = block_.first; shard < block_.end; ++shard) {
     const uint32_t cells = layout_.slab(shard, slab_).cells;
-    const SlabCoder::Cells some = next_shard(cells);
+    const Cells some = among(std::exchange(first_cell, first_cell + cells), cells);
     if (cells == 0) {
       part = {};
     } else if (!some.present.empty() || cells != untouched_cells) {
-      part = protocol::make_sparse(filled(some, cells), width_, scratch);
+      part = protocol::make_sparse(filled(some, cells, whole), width_, scratch);
     }
     untouched_cells = some.present.empty() ? cells : 0;
     std::copy_n(part.data(), part.size(), room.data() + starts.back());

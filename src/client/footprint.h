@@ -19,34 +19,37 @@ struct Footprint {
 Footprint agree_on_footprint(SolverGroup& group, const study::Place& place, uint64_t own_cells);
 
 // One slab of a sender's block, of which only the `present` cells have values of their own. It
-// gives each shard's cells in turn, and needs memory for one shard at most.
+// needs memory for one shard at most, on each thread.
 class PartialBlock {
  public:
   // `values` are those of `present`, end to end, and `outside` is that of every other cell. Both
   // are in the field's precision. All the arguments must outlive this object.
   PartialBlock(const study::Layout& layout, study::ShardRange block, SlabIndex slab,
-               std::span<const Piece> present, ByteView values, double outside);
+               const PresentCells& present, ByteView values, double outside);
 
   // For a binned field.
-  SlabValues coded(SlabCoder& coder);
+  SlabValues coded(SlabCoder& coder) const;
   // For any other. `room` could hold the whole block, but only as much is touched as its parts
   // take.
-  SlabValues sparse(Buffer room);
+  SlabValues sparse(Buffer room) const;
 
  private:
-  SlabCoder::Cells next_shard(uint32_t cells);
-  ByteView filled(SlabCoder::Cells some, uint32_t cells);
+  // One shard's share of `present` and of `values`.
+  struct Cells {
+    std::vector<estimator::binned::CellSpan> present;
+    const std::byte* values = nullptr;
+  };
+
+  Cells among(uint32_t first, uint32_t cells) const;
+  ByteView filled(const Cells& some, uint32_t cells, Bytes& room) const;
 
   const study::Layout& layout_;
   const study::ShardRange block_;
   const SlabIndex slab_;
   const size_t width_;
   const double outside_;
-  std::span<const Piece> present_;  // this and the next two begin at the next shard
-  const std::byte* values_;
-  uint32_t first_cell_ = 0;
-  std::vector<estimator::binned::CellSpan> spans_;
-  Bytes filled_;
+  const PresentCells& present_;
+  const ByteView values_;
 };
 
 }  // namespace quorra::client

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "client/copy_plan.h"
 #include "client/footprint.h"
 
@@ -53,6 +55,40 @@ class Shuffle {
     return std::nullopt;
   }
 
+  // Whether the block is made of this rank's values alone, and has every cell.
+  bool is_local() const { return !exchanges_ && !has_outside(); }
+
+  // In place of pack() and complete(), if is_local(). It codes the block a strip at a time, so that
+  // each value leaves memory only once. `coded` is of no use if a value is bad.
+  template <class To, class From>
+  std::optional<BadValue> code(const From* values, SlabCoder& coder, SlabValues& coded) {
+    const DefaultArithmetic arithmetic;
+    const bool is_converted = convert_in_order<To>(values);
+    std::atomic<bool> all_fit = true, rounded = arithmetic.has_rounded();
+    const auto supply = [&](CopyPlan::Part part, To* room) -> ByteView {
+      if (is_converted)
+        return own_.copy(values_in<To>(converted_), room, Stores::kCached, part), ByteView();
+      const DefaultArithmetic apart_from_coding;  // which rounds too
+      if (!own_.apply(values, room, Stores::kCached, part)) {
+        all_fit = false;
+        std::fill_n(room, part.count, 0);
+      }
+      if (!rounded && apart_from_coding.has_rounded()) rounded = true;
+      const auto ahead = static_cast<uint32_t>(part.count + kReadAheadBytes / sizeof(From));
+      const std::optional<uint32_t> soon = own_.source_of({part.to + ahead, part.count});
+      return soon ? std::as_bytes(std::span(values + *soon, part.count)) : ByteView();
+    };
+    coded = coder.code(coded.slab, [&](const SlabCoder::Shard& shard) {
+      uint32_t next = shard.first_cell;
+      shard.code_all(estimator::binned::Supplier([&](uint32_t count, std::byte* room) {
+        const CopyPlan::Part part{std::exchange(next, next + count), count};
+        return estimator::binned::Supply{room, supply(part, reinterpret_cast<To*>(room))};
+      }));
+    });
+    rounded_ = rounded;
+    return all_fit ? std::nullopt : find_bad<To>(values);
+  }
+
   // For values that go no further. Returns one that is not finite, if any is.
   template <class From>
   std::optional<BadValue> check(const From* values) const {
@@ -76,7 +112,7 @@ class Shuffle {
 
   const Footprint& footprint() const { return footprint_; }
   bool has_outside() const { return footprint_.cells_outside > 0; }
-  std::span<const Piece> present() const { return present_.pieces(); }
+  const PresentCells& present() const { return present_; }
   // What the last pack() made of the value for the cells outside.
   double outside() const { return outside_; }
   // The solver has shown that no cell is missing by mistake.

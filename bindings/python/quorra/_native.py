@@ -54,6 +54,7 @@ class Options(ctypes.Structure):
         ("interrupted_context", c_void_p),
         ("centres", c_void_p),
         ("axes", c_size_t),
+        ("threads", ctypes.c_uint32),
     ]
 
 

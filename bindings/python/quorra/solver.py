@@ -404,6 +404,7 @@ def attach(
     claim: int | None = None,
     patience: float | None = None,
     memory: int | None = None,
+    threads: int | None = None,
 ) -> Run:
     """Begins an attempt at a run. Collective over `comm`, an mpi4py communicator, if one is given.
 
@@ -418,6 +419,8 @@ def attach(
         claim: the token that a launcher was granted for this solver; by default $QUORRA_CLAIM.
         patience: how many seconds to wait for a study that does not answer; by default an hour.
         memory: how many bytes a rank may keep for resending; by default runs.client_memory.
+        threads: how many may code a field that has an absolute_error; by default $QUORRA_THREADS,
+            or 1.
     """
     options = _native.Options(
         struct_size=ctypes.sizeof(_native.Options),
@@ -426,5 +429,6 @@ def attach(
         claim=_within(claim or 0, 2**32, "claim"),
         patience_s=patience or 0,
         memory_bytes=_within(memory or 0, 2**64, "memory"),
+        threads=_within(threads or 0, 2**32, "threads"),
     )
     return Run(cell_ids, comm, options, centres)

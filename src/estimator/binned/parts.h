@@ -6,6 +6,7 @@
 // their encoding. They include the exact values of the strip's gauges and sampled series.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "estimator/binned/shape.h"
@@ -30,16 +31,28 @@ struct CellSpan {
   uint32_t count = 0;
 };
 
+// Some of the values that an encoder has asked for.
+struct Supply {
+  const std::byte* values;
+  // What the supplier will read next. The encoder fetches it into the cache while it computes.
+  ByteView soon = {};
+};
+// Gives the next `count` values, which are a strip's at most. It may write them to `room`.
+using Supplier = std::function<Supply(uint32_t count, std::byte* room)>;
+
 // Codes one run's steps for one shard. It remembers the last step's bins, but only for the strips
 // that were wet, and only if `has_later_steps`. Not thread-safe.
 class PartEncoder {
  public:
   virtual ~PartEncoder() = default;
 
-  // Appends the part to `out`. `values` are finite, and in the field's precision. They are those of
-  // the cells of `present`, which ascend and do not overlap, end to end. The slab's other cells are
-  // dry, and cost no time. Steps may come in any order: changes are used only after the step
-  // before, and only where they are shorter.
+  // Appends the part to `out`. The values are finite, and in the field's precision. They are those
+  // of the cells of `present`, which ascend and do not overlap. The slab's other cells are dry, and
+  // cost no time. Steps may come in any order: changes are used only after the step before, and
+  // only where they are shorter.
+  virtual void encode(const Slab& slab, std::span<const CellSpan> present, const Supplier& supplier,
+                      Bytes& out) = 0;
+  // The same, for values that lie end to end.
   virtual void encode(const Slab& slab, std::span<const CellSpan> present, const std::byte* values,
                       Bytes& out) = 0;
 };

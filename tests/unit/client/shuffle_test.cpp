@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "client/coding_threads.h"
 #include "synthetic/thread_group.h"
 
 namespace quorra::client {
@@ -89,6 +90,77 @@ TEST(Shuffle, SoDoesOneOfBlocksThatAreWrittenPastTheCache) {
     std::shuffle(ids.begin() + ordered, ids.end(), random);
     expect_shuffled(layout, {ids}, false);
   }
+}
+
+// One rank with all the cells of a binned field, which has enough of them for several threads.
+class CodedAsRead : public testing::TestWithParam<std::tuple<uint64_t, unsigned>> {
+ protected:
+  static study::Layout binned_layout() {
+    study::Layout layout{.places = {{.cells = 150'001}},
+                         .fields = {{.name = "a", .steps = 4, .error = {{.absolute = 0.01}}}}};
+    layout.cut_into_shards(2);
+    return layout;
+  }
+
+  CodedAsRead() { coder.use(coding_threads(std::get<1>(GetParam()))); }
+
+  // Floats, of which a stretch that moves from step to step is dry.
+  std::vector<double> values_at(uint32_t step) const {
+    std::vector<double> values;
+    for (const int64_t id : ids)
+      values.push_back(id < 0 ? -1 : id / 5000 % 3 == step % 2 ? 0 : (id % 977 + step) / 64.0);
+    return values;
+  }
+  std::optional<Shuffle::BadValue> code(const std::vector<double>& values, uint32_t step) {
+    coded = {step};
+    return shuffle.code<float>(values.data(), coder, coded);
+  }
+
+  const study::Layout layout = binned_layout();
+  std::mt19937 random{1};
+  const std::vector<int64_t> ids = random_partition(random, 150'001, 1, std::get<0>(GetParam()))[0];
+  SolverGroup group{nullptr};
+  const Blocks blocks{layout, 1};
+  Shuffle shuffle{group, layout, 0, blocks, ids};
+  SlabCoder coder{layout, blocks.of(0)};
+  SlabValues coded;
+};
+
+TEST_P(CodedAsRead, GivesThePartsOfTheWholeBlock) {
+  ASSERT_TRUE(shuffle.is_local());
+  SlabCoder plain(layout, blocks.of(0));
+  for (uint32_t step = 0; step < 4; ++step) {
+    std::vector<double> values = values_at(step);
+    if (step >= 2) std::ranges::replace(values, -1, NAN);  // the ghosts'
+    EXPECT_FALSE(code(values, step));
+    EXPECT_FALSE(shuffle.rounded());
+    std::vector<float> block(shuffle.block_cells());
+    EXPECT_FALSE(shuffle.pack(values.data(), block.data()));
+    const SlabValues expected = plain.code(step, std::as_bytes(std::span(block)));
+    EXPECT_EQ(coded.starts, expected.starts);
+    EXPECT_TRUE(std::ranges::equal(coded.values.view(), expected.values.view()));
+  }
+}
+
+TEST_P(CodedAsRead, NoticesOneValueThatIsRoundedOrBad) {
+  std::vector<double> values = values_at(0);
+  double& one = values[std::ranges::find(ids, 149'000) - ids.begin()];
+  one = 0.1;
+  EXPECT_FALSE(code(values, 0));
+  EXPECT_TRUE(shuffle.rounded());
+  one = 1e300;
+  EXPECT_EQ(code(values, 1).value_or(Shuffle::BadValue()).cell, 149'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(StretchesAndThreads, CodedAsRead,
+                         testing::Combine(testing::Values<uint64_t>(1, 100, 40'000),
+                                          testing::Values(1U, 3U)));
+
+TEST(CodingThreads, PassOnAFailureOnceAllTheWorkHasEnded) {
+  std::atomic<size_t> done = 0;
+  const auto work = [&](size_t index) { index == 2 ? throw std::bad_alloc() : ++done; };
+  EXPECT_THROW(coding_threads(4).share(100, work), std::bad_alloc);
+  EXPECT_EQ(done, 99);
 }
 
 TEST(Shuffle, RanksThatHoldTheirBlocksExchangeNothing) {
