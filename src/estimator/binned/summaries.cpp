@@ -53,7 +53,10 @@ class FieldSummaries final : public Summaries {
 
   void count(const History& history, StepSet steps, ByStep<Bytes>& summaries) const override {
     const StepSet wet = wet_steps(history, steps);
-    ByStep<Bytes> histograms, products, counted;  // the history may be a view of `summaries`
+    // They keep their pages from one strip to the next. The history may be a view of `summaries`.
+    thread_local ByStep<Bytes> histograms, products, counted;
+    for (ByStep<Bytes>* each : {&histograms, &products, &counted})
+      std::ranges::for_each(*each, &Bytes::clear);
     if (wet.any()) {
       const auto counter = make_counter(history, wet, format_);
       const auto sums = needs_run_ids()
@@ -71,7 +74,7 @@ class FieldSummaries final : public Summaries {
                     products[step]}
           .write(counted[step]);
     });
-    for_each_step(steps, [&](uint32_t step) { summaries[step] = std::move(counted[step]); });
+    for_each_step(steps, [&](uint32_t step) { summaries[step].swap(counted[step]); });
   }
 
   void check(const Question& question, uint32_t runs) const override {

@@ -11,8 +11,11 @@ namespace binned = estimator::binned;
 static_assert(binned::kReadSlack <= StoredSegment::kSlack);
 
 constexpr uint32_t kWindowOfIds = 0, kWindowOfFirstStrip = 1;
-// Each batch takes a read of every record, so small ones would be slow on a disk that must seek.
-constexpr uint64_t kBatchBytes = 32 << 20;
+
+// Each batch takes a read of every record, and each of those should be worth the disk's while.
+uint64_t batch_bytes(size_t records) {
+  return std::clamp<uint64_t>(records * (384 << 10), 4 << 20, 32 << 20);
+}
 
 // For work on contents that have passed their checksum, so that reading them again would not help.
 void condemning(const StoredSegment& segment, auto work) try {
@@ -117,7 +120,8 @@ BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleI
       throw CorruptData("a record lacks its runs' ids");
     }
   }
-  windows_ = WindowScan(std::move(blocks), std::move(windows), kBatchBytes);
+  const uint64_t at_once = batch_bytes(blocks.size());
+  windows_ = WindowScan(std::move(blocks), std::move(windows), at_once);
   if (reads_ids) {
     read_ids(runs - counted_);
   } else {

@@ -47,18 +47,21 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
   });
 }
 
-std::vector<Buffer> StoredBlock::read(size_t first, size_t end) const {
+std::vector<Buffer> StoredBlock::read_unchecked(size_t first, size_t end) const {
   std::vector<Buffer> contents;
   for (size_t from = first, to = first; from < end; from = to) {
     while (++to < end && extents[to].offset <=
                              extents[to - 1].offset + extents[to - 1].section.bytes + kDiskBlock) {
     }
-    std::ranges::move(segment->read(std::span(extents).subspan(from, to - from)),
+    std::ranges::move(segment->read_unchecked(std::span(extents).subspan(from, to - from)),
                       std::back_inserter(contents));
   }
-  for (size_t i = 0; convert && i < contents.size(); ++i)
-    contents[i] = convert(windows[first + i], contents[i].view());
   return contents;
+}
+
+Buffer StoredBlock::checked(size_t index, Buffer stored) const {
+  blaming(*segment, [&] { extents[index].section.verify(stored.view()); });
+  return convert ? convert(windows[index], stored.view()) : std::move(stored);
 }
 
 void BlockWriter::add(uint32_t window, uint32_t run, ByteView entry) {
@@ -72,10 +75,10 @@ void BlockWriter::add(uint32_t window, uint32_t run, ByteView entry) {
 }
 
 void BlockWriter::add_block(const StoredBlock& block) {
-  const std::vector<Buffer> contents = block.read(0, block.windows.size());
+  const std::vector<Buffer> stored = block.read_unchecked(0, block.windows.size());
   blaming(*block.segment, [&] {
-    for (size_t i = 0; i < contents.size(); ++i) {
-      for_each_wet_run(contents[i].view(), block.runs,
+    for (size_t i = 0; i < stored.size(); ++i) {
+      for_each_wet_run(block.checked(i, stored[i]).view(), block.runs,
                        [&](uint32_t run, ByteView entry) { add(block.windows[i], run, entry); });
     }
   });
@@ -125,15 +128,20 @@ void WindowScan::read_batch() {
     const auto& own = block.windows;
     size_t i = std::ranges::lower_bound(own, windows_[next_]) - own.begin();
     const size_t last = std::ranges::upper_bound(own, windows_[end - 1]) - own.begin();
-    for (Buffer& contents : block.read(i, last))
-      pieces_[place_of(own[i++]) - batch_start_].push_back({&block, std::move(contents)});
+    for (Buffer& stored : block.read_unchecked(i, last)) {
+      pieces_[place_of(own[i]) - batch_start_].push_back({&block, std::move(stored), i});
+      ++i;
+    }
   }
 }
 
 std::span<const WindowScan::Piece> WindowScan::next() {
   QUORRA_CHECK(next_ < windows_.size());
   if (next_ == batch_start_ + pieces_.size()) read_batch();
-  return pieces_[next_++ - batch_start_];
+  const std::span<Piece> pieces = pieces_[next_++ - batch_start_];
+  for (auto& [block, contents, index] : pieces)
+    contents = block->checked(index, std::move(contents));
+  return pieces;
 }
 
 }  // namespace quorra::rank

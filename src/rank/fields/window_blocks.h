@@ -36,8 +36,10 @@ struct StoredBlock {
   // Finds those of `wanted`, which ascend, in the directory of the block at `whole`.
   void list(const StoredSegment::Extent& whole, uint32_t most_windows,
             std::span<const uint32_t> wanted);
-  // The contents of windows[first] and those after it, up to windows[end].
-  std::vector<Buffer> read(size_t first, size_t end) const;
+  // The stored bytes of windows[first] and those after it, up to windows[end].
+  std::vector<Buffer> read_unchecked(size_t first, size_t end) const;
+  // Turns those of windows[index] into its contents. That also brings them into the cache.
+  Buffer checked(size_t index, Buffer stored) const;
 
   const StoredSegment* segment = nullptr;
   uint32_t first_run = 0;  // a place in the manifest
@@ -85,6 +87,7 @@ class WindowScan {
   struct Piece {
     const StoredBlock* block;
     Buffer contents;
+    size_t index;  // in the block's windows
   };
 
   WindowScan() = default;
