@@ -29,36 +29,72 @@ uint32_t windows_of(const estimator::Slab& slab) {
   return kWindowOfFirstStrip + binned::strips_in(slab.cells);
 }
 
+size_t number_bytes(size_t number) { return (std::bit_width(number | 1) + 6) / 7; }  // in LEB128
+
+// One strip's codes at one layer of one run.
+struct Codes {
+  uint32_t strip, run, layer;
+  ByteView bytes;
+};
+
+// Returns those of the runs' parts by strip, run and layer. They last until this thread's next
+// call.
+std::span<const Codes> sort_by_strip(std::span<const RunValues> runs,
+                                     std::span<const SlabIndex> slabs, uint32_t strips) {
+  thread_local std::vector<Codes> found, sorted;
+  std::vector<size_t> starts(strips + 1);
+  found.clear();
+  for (uint32_t run = 0; run < runs.size(); ++run) {
+    for (uint32_t layer = 0; layer < slabs.size(); ++layer) {
+      const ByteView part = runs[run].part(slabs[layer]);
+      // Each strip's size leads to the next, so the walk would wait for memory at every one.
+      for (size_t at = 0; at < part.size(); at += kCacheLine) __builtin_prefetch(&part[at], 0, 2);
+      binned::for_each_strip(part, [&](uint64_t strip, ByteView codes) {
+        QUORRA_CHECK(strip < strips);  // parts are checked as they arrive
+        found.push_back({static_cast<uint32_t>(strip), run, layer, codes});
+        ++starts[strip + 1];
+      });
+    }
+  }
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  sorted.resize(found.size());
+  for (const Codes& codes : found) sorted[starts[codes.strip]++] = codes;
+  return sorted;
+}
+
+// Takes from `rest` those that agree with the first in this member.
+std::span<const Codes> take_alike(std::span<const Codes>& rest, uint32_t Codes::*member) {
+  size_t count = 1;
+  while (count < rest.size() && rest[count].*member == rest[0].*member) ++count;
+  return std::exchange(rest, rest.subspan(count)).first(count);
+}
+
+// Of one run in one strip. A layer that is left out takes one byte, for its size of 0.
+size_t entry_bytes(std::span<const Codes> layers) {
+  size_t bytes = layers.back().layer + 1 - layers.size();
+  for (const Codes& codes : layers) bytes += number_bytes(codes.bytes.size()) + codes.bytes.size();
+  return bytes;
+}
+
+void put_layers(std::span<const Codes> layers, Bytes& out) {
+  for (uint32_t next = 0; const Codes& codes : layers) {
+    for (; next < codes.layer; ++next) put_number(0, out);
+    put_sized(codes.bytes, out);
+    ++next;
+  }
+}
+
 }  // namespace
 
 void add_strips(const RunValues& run, std::span<const SlabIndex> slabs, uint32_t strips,
                 uint32_t first_window, BlockWriter& block) {
-  struct Codes {
-    uint32_t layer;
-    ByteView bytes;
-  };
-  thread_local std::vector<std::vector<Codes>> by_strip;  // all empty between two calls
-  thread_local std::vector<uint32_t> wet;                 // likewise
   thread_local Bytes entry;
-  by_strip.resize(std::max<size_t>(by_strip.size(), strips));
-  for (uint32_t layer = 0; layer < slabs.size(); ++layer) {
-    binned::for_each_strip(run.part(slabs[layer]), [&](uint64_t strip, ByteView codes) {
-      QUORRA_CHECK(strip < strips);  // parts are checked as they arrive
-      if (by_strip[strip].empty()) wet.push_back(static_cast<uint32_t>(strip));
-      by_strip[strip].push_back({layer, codes});
-    });
-  }
-  for (const uint32_t strip : wet) {
+  for (auto rest = sort_by_strip({&run, 1}, slabs, strips); !rest.empty();) {
+    const auto layers = take_alike(rest, &Codes::strip);
     entry.clear();
-    for (uint32_t next = 0; const auto& [layer, codes] : by_strip[strip]) {
-      for (; next < layer; ++next) put_number(0, entry);
-      put_sized(codes, entry);
-      ++next;
-    }
-    block.add(first_window + strip, entry);
-    by_strip[strip].clear();
+    put_layers(layers, entry);
+    block.add(first_window + layers.front().strip, entry);
   }
-  wet.clear();
 }
 
 void split_entry(ByteView entry, uint32_t layers, std::vector<ByteView>& codes) {
@@ -71,13 +107,28 @@ void split_entry(ByteView entry, uint32_t layers, std::vector<ByteView>& codes) 
 void write_binned_section(const ShardArithmetic& arithmetic, const BundleRuns& runs, Bytes& out) {
   const std::span<const SlabIndex> slabs = arithmetic.bundles().slabs(runs.bundle);
   const estimator::Slab first = arithmetic.layout().slab(runs.shard, slabs.front());
-  BlockWriter block(windows_of(first));
-  for (const RunValues& run : runs.runs) {
-    block.add(kWindowOfIds, std::as_bytes(std::span(&run.id, 1)));
-    add_strips(run, slabs, binned::strips_in(first.cells), kWindowOfFirstStrip, block);
-    block.end_run();
+  std::vector<uint32_t> windows{kWindowOfIds};
+  std::vector<std::span<const Codes>> strips;
+  for (auto rest = sort_by_strip(runs.runs, slabs, binned::strips_in(first.cells));
+       !rest.empty();) {
+    windows.push_back(kWindowOfFirstStrip + rest.front().strip);
+    strips.push_back(take_alike(rest, &Codes::strip));
   }
-  block.finish(out);
+  append_block(windows, out, [&](size_t index) {
+    if (index == 0) {
+      for (const RunValues& run : runs.runs)
+        put_entry(0, std::as_bytes(std::span(&run.id, 1)), out);
+      return;
+    }
+    uint32_t next_run = 0;
+    for (auto rest = strips[index - 1]; !rest.empty();) {
+      const auto layers = take_alike(rest, &Codes::run);
+      put_number(layers.front().run - next_run, out);
+      put_number(entry_bytes(layers), out);
+      put_layers(layers, out);
+      next_run = layers.front().run + 1;
+    }
+  });
 }
 
 binned::Strip strip_of(const estimator::Slab& first, uint32_t strip, uint32_t layer) {

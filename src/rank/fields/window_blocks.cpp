@@ -6,12 +6,15 @@ namespace quorra::rank {
 namespace {
 
 constexpr size_t kHeadBytes = 12;  // a Section, which is that of the directory
+constexpr size_t kRowBytes = 16;
 
 struct DirectoryRow {
   uint32_t window = 0;
   Section section;
   QUORRA_FIELDS(window, section)
 };
+
+size_t directory_bytes(size_t windows) { return sizeof(uint32_t) + windows * kRowBytes; }
 
 void put_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
@@ -20,6 +23,22 @@ void put_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin()
 void put_entry(uint32_t runs_passed_over, ByteView entry, Bytes& out) {
   put_number(runs_passed_over, out);
   put_sized(entry, out);
+}
+
+void append_block(std::span<const uint32_t> windows, Bytes& out,
+                  const std::function<void(size_t index)>& append_window) {
+  const size_t start = out.size();
+  out.resize(start + kHeadBytes + directory_bytes(windows.size()));
+  std::vector<DirectoryRow> rows;
+  for (const uint32_t window : windows) {
+    const size_t before = out.size();
+    append_window(rows.size());
+    rows.push_back({window, Section::of(ByteView(out).subspan(before))});
+  }
+  const Bytes directory = encode(rows);
+  QUORRA_CHECK(directory.size() == directory_bytes(windows.size()));
+  std::copy_n(encode(Section::of(directory)).data(), kHeadBytes, &out[start]);
+  std::copy_n(directory.data(), directory.size(), &out[start + kHeadBytes]);
 }
 
 void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows,
@@ -86,17 +105,13 @@ void BlockWriter::add_block(const StoredBlock& block) {
 }
 
 void BlockWriter::finish(Bytes& out) {
-  std::vector<DirectoryRow> rows;
+  std::vector<uint32_t> used;
   for (uint32_t window = 0; window < windows_.size(); ++window) {
-    const Bytes& bytes = windows_[window].bytes;
-    if (!bytes.empty()) rows.push_back({window, Section::of(bytes)});
+    if (!windows_[window].bytes.empty()) used.push_back(window);
   }
-  const Bytes directory = encode(rows);
-  out.reserve(out.size() + kHeadBytes + directory.size() + bytes_ + 1);
-  put_bytes(encode(Section::of(directory)), out);
-  put_bytes(directory, out);
-  for (const DirectoryRow& row : rows)
-    put_bytes(std::exchange(windows_[row.window], {}).bytes, out);
+  out.reserve(out.size() + kHeadBytes + directory_bytes(used.size()) + bytes_ + 1);
+  append_block(used, out,
+               [&](size_t i) { put_bytes(std::exchange(windows_[used[i]], {}).bytes, out); });
   runs_ = bytes_ = 0;
 }
 

@@ -21,6 +21,11 @@ namespace quorra::rank {
 // Appends a run's entry to a window.
 void put_entry(uint32_t runs_passed_over, ByteView entry, Bytes& out);
 
+// Appends a block with these windows, which ascend. The caller appends the contents of each, when
+// it is given that window's index in the list.
+void append_block(std::span<const uint32_t> windows, Bytes& out,
+                  const std::function<void(size_t index)>& append_window);
+
 // Calls visit(run, entry) for each of a block's `runs` that is wet somewhere in the window.
 void for_each_wet_run(ByteView window, uint32_t runs, auto visit) {
   Leb128Cursor cursor(window);
