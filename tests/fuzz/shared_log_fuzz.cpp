@@ -9,8 +9,8 @@
 namespace quorra {
 namespace {
 
+using rank::FileIndex;
 using rank::ShardStore;
-using rank::StopIndex;
 
 constexpr uint64_t kStudy = 7;
 constexpr ShardId kShards = 3;
@@ -30,8 +30,8 @@ void fuzz(ByteView bytes) {
   simulated::World world(0);
   simulated::SimulatedDisk disk(world);
   write_new_file(disk, kLog, {{input.log}});  // first, as in the seed, for the same version
-  const Bytes sum = encode(checksum(input.index, kStudy));
-  write_new_file(disk, StopIndex::kName, {{sum, input.index}});
+  const Bytes sum = encode(checksum(input.index, kStudy + 1));
+  write_new_file(disk, FileIndex::kName, {{sum, input.index}});
   for (int start = 0; start < 2; ++start) {
     rank::Volume volume{disk, kStudy, 1};
     const ShardStore::Stores stores = ShardStore::recover(volume, kShards);
@@ -42,7 +42,7 @@ void fuzz(ByteView bytes) {
     }
     // A record that looks damaged stays where it is, since it may be the last copy.
     QUORRA_CHECK(!volume.shared.is_held(kLog) || volume.damage_found > 0);
-    ShardStore::write_stop_index(volume, stores);
+    ShardStore::list_files(volume, stores).write();
   }
 }
 
@@ -61,9 +61,9 @@ std::vector<Bytes> fuzz_seeds() {
         {stores[shard], {rank::parse_header(kStudy, preface.view())}, {preface, contents}});
   }
   rank::SharedTail(volume).append(batch, UINT64_MAX);
-  ShardStore::write_stop_index(volume, stores);
+  ShardStore::list_files(volume, stores).write();
   const auto files = disk.image();
-  const ByteView index = ByteView(files.at(StopIndex::kName)).subspan(sizeof(uint64_t));
+  const ByteView index = ByteView(files.at(FileIndex::kName)).subspan(sizeof(uint64_t));
   return {encode(Input{files.at(kLog), joined({index})}), encode(Input{files.at(kLog)})};
 }
 

@@ -59,6 +59,7 @@ void RankMachine::start() {
            .checkpoint_log_ratio =
                checkpoint_log_ratio.value_or(cluster_.shape.checkpoint_log_ratio),
            .runs_worth_a_state = cluster_.shape.runs_worth_a_state,
+           .unindexed_bytes = cluster_.shape.unindexed_bytes,
            .disk_reserve = disk_reserve.value_or(cluster_.shape.disk_reserve),
            .disk_spare = cluster_.shape.disk_spare,
            .ledger_room = cluster_.shape.disk_spare,

@@ -47,6 +47,7 @@ struct Shape {
   bool smooth = false;  // a value differs little from that of the step before
   bool uneven = false;  // only one run in five is wet in more than the first cells of a shard
   uint32_t runs_worth_a_state = 2;
+  uint64_t unindexed_bytes = UINT64_MAX;  // see RankConfig
   uint32_t scenarios = 1;
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   // A host has memory for so many shards for each rank that it begins with; otherwise for all.

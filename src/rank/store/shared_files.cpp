@@ -71,6 +71,13 @@ size_t SharedFiles::count() const {
   return accounts_.size();
 }
 
+std::map<std::string, uint64_t> SharedFiles::finished_bytes() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, uint64_t> bytes;
+  for (const auto& [name, account] : accounts_) bytes[name] = account.bytes;
+  return bytes;
+}
+
 bool SharedFiles::is_held(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   return accounts_.contains(name) && accounts_.at(name).holders > 0;

@@ -36,6 +36,8 @@ class SharedFiles {
 
   uint64_t waste() const;
   size_t count() const;
+  // By file, the bytes in which every record has been given to its shard.
+  std::map<std::string, uint64_t> finished_bytes() const;
   bool is_held(const std::string& name) const;
   // Closes and returns the file whose records are best moved out, if one is condemned or there is
   // too much waste. Those that have been chosen before, and are still here, come last.

@@ -19,15 +19,21 @@ void Volume::remove_shared(std::span<const std::string> names) {
   }
 }
 
-std::shared_ptr<File> Volume::open_as_stored(const std::string& name) const try {
-  const std::shared_ptr<File> file = disk.open(name);
-  file->sync();
-  file->drop_cache();
-  return file;
+void Volume::make_stored(File& file) try {
+  file.sync();
+  file.drop_cache();
 } catch (const DiskFault& fault) {
   throw Unreadable(fault.what());
 } catch (const DiskFull& refusal) {
   throw Unreadable(refusal.what());
+}
+
+std::shared_ptr<File> Volume::open_as_stored(const std::string& name) const try {
+  std::shared_ptr<File> file = disk.open(name);
+  make_stored(*file);
+  return file;
+} catch (const DiskFault& fault) {
+  throw Unreadable(fault.what());
 }
 
 bool Volume::fits(const SegmentHeader& header, ShardId shard) const {

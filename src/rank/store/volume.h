@@ -33,8 +33,10 @@ struct Volume {
   void discard(const std::string& name) const;
   // Likewise those that SharedFiles::take_unheld() gave.
   void remove_shared(std::span<const std::string> names);
-  // Opens a file that an earlier process wrote. That may have died before its sync, or after one
+  // For a file that an earlier process wrote. That may have died before its sync, or after one
   // that failed, so reads come from the medium. Throws Unreadable if that cannot be arranged.
+  static void make_stored(File& file);
+  // Opens it, and does that.
   std::shared_ptr<File> open_as_stored(const std::string& name) const;
   // Whether a segment with this header could be in that shard's files.
   bool fits(const SegmentHeader& header, ShardId shard) const;

@@ -150,7 +150,7 @@ TEST(Resuming, FilesKeepToThePlanThroughAStopAndAfterIt) {
     study.world.run_for(2s);
     disk.quota = uint64_t(planned * state);
     stop(study);
-    EXPECT_THAT(disk.list(), testing::Contains(rank::StopIndex::kName)) << ranks;
+    EXPECT_THAT(disk.list(), testing::Contains(rank::FileIndex::kName)) << ranks;
 
     disk.quota = UINT64_MAX;
     uint64_t peak = 0;

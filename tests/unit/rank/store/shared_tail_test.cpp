@@ -72,6 +72,10 @@ class SharedTailTest : public StoreFixture {
     std::erase_if(names, std::not_fn(SharedFiles::is_shared));
     return names;
   }
+  void write_index() {
+    ShardStore::list_files(*volume, stores).write();
+    disk.sync_names();
+  }
   void scrub() {
     for (const auto& [shard, store] : stores) store->scrub();
   }
@@ -121,11 +125,11 @@ TEST_F(SharedTailTest, LargeRecordsBeginABlockAndAreFoundAgain) {
   EXPECT_EQ(volume->damage_found, 0);
 }
 
-TEST_F(SharedTailTest, OnlyTheStartThatFollowsAStopIsSparedTheReading) {
+TEST_F(SharedTailTest, AnIndexSparesOneStartTheReading) {
   payload_bytes = 6000;
   log(1, 4);
   checkpoint(1, 2);
-  ShardStore::write_stop_index(*volume, stores);
+  write_index();
   for (const bool spared : {true, false}) {
     disk.bytes_read = 0;
     restart();
@@ -134,9 +138,79 @@ TEST_F(SharedTailTest, OnlyTheStartThatFollowsAStopIsSparedTheReading) {
   }
 }
 
+TEST_F(SharedTailTest, AStartReadsOnlyWhatWasWrittenAfterTheIndex) {
+  payload_bytes = 6000;
+  log(1, 6);
+  write_index();
+  log(7, 8);
+  disk.bytes_read = 0;
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(8, 8, 8));
+  EXPECT_GE(disk.bytes_read, 2 * kShards * payload_bytes);
+  EXPECT_LT(disk.bytes_read, 3 * kShards * payload_bytes);
+  EXPECT_TRUE(stores.at(0)->is_taken_on_trust());
+}
+
+TEST_F(SharedTailTest, NoRecordOfATornAppendCountsOnTheWordOfAnIndex) {
+  log(1, 1);
+  write_index();
+  log(2, 2);
+  const auto sound = disk.image();
+  const std::string name = shared_files()[0];
+  const size_t bytes = sound.at(name).size();
+  for (size_t byte = bytes / 2; byte < bytes; ++byte) {
+    disk.restore(with_flipped_bit(sound, name, 8 * byte));
+    restart();
+    ASSERT_THAT(missing(2), ElementsAre(byte / (bytes / 6))) << "byte " << byte;
+  }
+}
+
+TEST_F(SharedTailTest, AnIndexHidesNoRecordOfAnAppendThatIsStillBeingNoted) {
+  log(1, 1);
+  const std::string name = shared_files()[0];
+  const std::shared_ptr<File> file = disk.open(name);
+  uint64_t last = 0;
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    last = file->size();
+    for (const Buffer& piece : record(shard, 2)) file->append({{piece.view()}});
+  }
+  file->sync();
+  const SegmentHeader header = parse_header(kStudy, record(2, 2)[0].view());
+  stores.at(2)->note_shared(file,
+                            std::make_shared<StoredSegment>(file, name, last, header, kStudy));
+  write_index();
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(2, 2, 2));
+}
+
+TEST_F(SharedTailTest, DamageToWhatAStartDidNotReadIsNeverServed) {
+  log(1, 2);
+  write_index();
+  log(3, 3);
+  const std::string name = shared_files()[0];
+  const SegmentPtr first = stores.at(0)->record(1, proposal_of(1));
+  disk.open(name)->overwrite(first->bytes() - 1, {{std::byte{99}}});
+  start();
+  ASSERT_THAT(stored(), ElementsAre(3, 3, 3));
+  EXPECT_THROW(stores.at(0)->record(1, proposal_of(1))->read_whole(), CorruptData);
+  EXPECT_THAT(stored(), ElementsAre(0, 3, 3));
+}
+
+TEST_F(SharedTailTest, ALongerFileOfTheSameNameIsChecked) {
+  log(1, 1);
+  write_index();
+  const Bytes index = disk.image().at(FileIndex::kName);
+  disk.restore({});
+  start();
+  log(2, 3);
+  write_new_file(disk, FileIndex::kName, {{index}});
+  start();
+  EXPECT_THAT(missing(3), ElementsAre(0, 1, 2));
+}
+
 TEST_F(SharedTailTest, AFileThatWasReplacedDuringAStopIsChecked) {
   log(1, 2);
-  ShardStore::write_stop_index(*volume, stores);
+  write_index();
   auto image = disk.image();
   image[shared_files()[0]].back() ^= std::byte{1};
   disk.restore(image);
@@ -153,7 +227,7 @@ TEST_F(SharedTailTest, AStopForgetsNoDamage) {
   for (const std::string& name : shared_files()) {
     if (name != flipped) disk.cut_short(name, 1);
   }
-  ShardStore::write_stop_index(*volume, stores);
+  write_index();
   restart();
   EXPECT_EQ(missing(2).size(), 2);
 }
@@ -161,8 +235,8 @@ TEST_F(SharedTailTest, AStopForgetsNoDamage) {
 TEST_F(SharedTailTest, ADamagedIndexCostsNothing) {
   log(1, 2);
   for (int trial = 0; trial < 200; ++trial) {
-    ShardStore::write_stop_index(*volume, stores);
-    trial % 2 ? disk.spoil_a_block(StopIndex::kName) : void(disk.flip_bit(StopIndex::kName));
+    write_index();
+    trial % 2 ? disk.spoil_a_block(FileIndex::kName) : void(disk.flip_bit(FileIndex::kName));
     restart();
     ASSERT_THAT(stored(), ElementsAre(2, 2, 2));
   }
