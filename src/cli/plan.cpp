@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "cli/command.h"
+#include "cli/operate/pilot.h"
 #include "cli/report/table.h"
 #include "launcher/files/run_logs.h"
 #include "launcher/files/templates.h"
@@ -28,12 +29,13 @@ constexpr double kAmple = 1e18;
 
 struct Options {
   std::string study_file;
+  std::string pilot;
   uint32_t solver_ranks = 0;
   double run_time_s = 300;
   bool as_json = false;
 };
 
-std::string assumptions_of(const study::Study& study, const study::Layout& layout) {
+std::string assumed_ranges(const study::Study& study, const study::Layout& layout) {
   std::vector<std::string> each;
   for (const study::Field& field : layout.fields)
     each.push_back(study::costs_of(layout, field, &study)->assumption());
@@ -43,8 +45,27 @@ std::string assumptions_of(const study::Study& study, const study::Layout& layou
       "The figures for traffic, memory and disk assume that {}. They are upper estimates, for "
       "values that are spread at "
       "random over that range. A smooth flood takes about a fifth of that disk, and a wider range "
-      "takes more. Give expected_range and wet_share to change what is assumed.",
+      "takes more. Give expected_range and wet_share to change what is assumed, or measure it: run "
+      "a small study of 30 runs or more, and name its directory with --pilot.",
       fmt::join(each, "; and that "));
+}
+
+std::string assumptions_of(const study::Study& study, const study::Layout& layout,
+                           const std::string& of_pilot) {
+  std::vector<std::string> all = {of_pilot, assumed_ranges(study, layout),
+                                  study::footprint_assumption(study, layout)};
+  std::erase(all, "");
+  return fmt::to_string(fmt::join(all, " "));
+}
+
+json advice_from_pilot(const study::Study& study) {
+  std::vector<std::string> all;
+  for (const study::FieldSpec& field : study.fields) {
+    if (field.sample && field.error)
+      all.push_back(field.sample->advice(*field.error, field.name, field.units));
+  }
+  std::erase(all, "");
+  return all;
 }
 
 std::string why_not_here(const study::Study& study, const study::Needs& needs,
@@ -87,7 +108,7 @@ uint64_t inodes_of_runs(const study::RunsSpec& runs) {
                                                                                : own * runs.count;
 }
 
-json plan_of(const study::Study& study, const Options& options) {
+json plan_of(const study::Study& study, const Options& options, const std::string& of_pilot) {
   const study::Layout layout = study.fresh_layout();
   study::check_run_count(layout, study.runs.count);
   const study::Needs needs = study::needs_of(study, layout);
@@ -173,7 +194,8 @@ json plan_of(const study::Study& study, const Options& options) {
       {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
       {"scenarios", study::scenarios_statement(study)},
       {"stopping", study::stopping_statement(study)},
-      {"assumptions", assumptions_of(study, layout)},
+      {"assumptions", assumptions_of(study, layout, of_pilot)},
+      {"warnings", advice_from_pilot(study)},
       {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
       {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
 }
@@ -237,15 +259,15 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                {"  flows", "", shown(plan["flows"])},
                {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
   if (plan["rank_histogram_bytes"] > 0) {
-    fmt::print("{}{}",
+    fmt::print("{}",
                paragraph(fmt::format(
-                   "Fields with absolute_error have no state in memory. A run is sent as up to {}, "
-                   "and the histograms of a rank's own shards take up to {} of its disk. Each "
+                   "Fields with absolute_error have no state in memory. A run is sent as about {}, "
+                   "and the histograms of a rank's own shards take about {} of its disk. Each "
                    "run's rounded values stay on that disk "
                    "until they are counted into those, some hundreds of runs at a time.",
-                   size("run_sent_bytes"), size("rank_histogram_bytes"))),
-               paragraph(plan["assumptions"]));
+                   size("run_sent_bytes"), size("rank_histogram_bytes"))));
   }
+  fmt::print("{}{}", paragraph(plan["assumptions"]), readable_warnings(plan));
   fmt::print(
       "Solver ranks, {} to a run (--solver-ranks)\n  each keeps up to {} until the "
       "run is acknowledged\n",
@@ -308,12 +330,15 @@ Command::Action define_plan(CLI::App& app) {
   app.add_option("--run-time", options->run_time_s, "The seconds that one run takes")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_option("--pilot", options->pilot,
+                 "The directory of a smaller study, whose runs size this one's fields");
   app.add_flag("--json", options->as_json, "Print one JSON object");
   return [=] {
-    const study::Study study = study::read_new_study(options->study_file);
+    study::Study study = study::read_new_study(options->study_file);
     launcher::check_placeholders(study, {});
+    const std::string of_pilot = options->pilot.empty() ? "" : size_by_pilot(study, options->pilot);
     fmt::print(stderr, "{}", study::warnings_about(study));
-    const json plan = plan_of(study, *options);
+    const json plan = plan_of(study, *options, of_pilot);
     options->as_json ? fmt::print("{}\n", plan.dump(2)) : print_plan(study, *options, plan);
     return 0;
   };

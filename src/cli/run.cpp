@@ -4,6 +4,7 @@
 
 #include "api/client/access.h"
 #include "cli/operate/results.h"
+#include "cli/report/outlook.h"
 #include "cli/report/progress.h"
 #include "cli/report/status.h"
 #include "cli/report/table.h"
@@ -75,6 +76,7 @@ std::optional<launcher::Ending> launch_all(StartedStudy& started) {
   StatusReader reader(directory);
   fmt::print("Watch it at {}\n", reader.page());
   Progress progress;
+  OutlookWatcher outlook(directory);
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   for (int poll = 0; !stop_requested; poll = (poll + 1) % kPollsPerStatus) {
     started.supervisors().keep();
@@ -85,6 +87,7 @@ std::optional<launcher::Ending> launch_all(StartedStudy& started) {
     if (poll == 0 || ending) {
       stand_in_for_supervisor(started);
       const json status = reader.ask_coordinators();
+      progress.say(outlook.news(status));
       progress.update(status, hold_up(status, started));
     }
     if (ending) return ending;

@@ -18,7 +18,6 @@ constexpr double kBytesOfBase = 0.16;  // a code's part of its block's head and 
 constexpr double kBytesOfWindow = 3;   // a series' first bin, and how many it has
 constexpr double kBytesOfStray = 3;
 
-constexpr uint32_t kFewestRunsToAdvise = 16;
 // An error of a 2,000th of the spread is below the median's sampling error in a million runs.
 constexpr double kTooManyBins = 1000;
 constexpr double kBinsAdvised = 100;
@@ -56,14 +55,14 @@ double wet_share_of(const Profile& profile) {
 
 // Counts are packed in groups, each as wide as its largest. Sparse bins are listed instead.
 double bytes_of_counts(double bins, double runs) {
-  const double mean = runs / bins, largest = 1.3 * mean + 2.5 * std::sqrt(mean);
-  const double bits = std::max(std::log2(1 + largest) + 0.5, 1.0);
+  const double mean = runs / bins, largest = mean + 2.5 * std::sqrt(mean);
+  const double bits = std::max(std::log2(1 + largest) + 0.3, 1.0);
   return std::min(bins * (bits / 8 + 1.0 / 32), runs * kBytesOfStray);
 }
 
-// More runs reach further, as in an exponential tail, but not across dry ground.
+// More runs reach further, by half of what an exponential tail would, but not across dry ground.
 Profile with_longer_tails(Profile profile, double growth) {
-  const double reach = std::log(std::max(growth, 1.0)) / std::log(5.0);
+  const double reach = std::log(std::max(growth, 1.0)) / std::log(5.0) / 2;
   const double least = profile[kLeast] - reach * (profile[kP25] - profile[kP5]);
   const double most = profile[kMost] + reach * (profile[kP95] - profile[kP75]);
   if (std::isfinite(least)) profile[kLeast] = profile[kLeast] >= 0 ? std::max(least, 0.0) : least;

@@ -13,6 +13,7 @@ namespace quorra::study {
 
 struct FieldSample {
   static constexpr std::array<double, 9> kPercentiles = {0, 1, 5, 25, 50, 75, 95, 99, 100};
+  static constexpr uint32_t kFewestRunsToAdvise = 16;
   // One series at those percentiles. A dry mark, or a time that never comes, is NaN.
   using Profile = std::array<double, kPercentiles.size()>;
 

@@ -7,6 +7,7 @@
 
 #include "api/client/access.h"
 #include "api/client/decoding.h"
+#include "api/export/error_survey.h"
 #include "api/export/hdf5.h"
 #include "api/reader/map_reader.h"
 #include "study/read_grain.h"
@@ -284,6 +285,15 @@ nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Cont
   const StudyInfo study_info(contents.study, directory.layout(), directory);
   const std::string target = fmt::format("/v1/accuracy?epoch={}", contents.epoch);
   return read_answer(target, text_of(BlockSource(directory, study_info, hurry).get(target).view()));
+}
+
+std::vector<MapErrors> fetch_errors(const study::StudyDirectory& directory,
+                                    const Contents& contents, const Hurry& hurry) {
+  const StudyInfo study_info(contents.study, directory.layout(), directory);
+  BlockSource source(directory, study_info, hurry);
+  return survey_errors(contents, [&](const std::string& target) {
+    return std::string(text_of(source.get(target).view()));
+  });
 }
 
 }  // namespace quorra::api

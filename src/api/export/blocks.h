@@ -16,11 +16,13 @@ using Hurry = std::function<bool()>;
 std::jthread keep_pinned(const study::StudyDirectory& directory, const nlohmann::json& snapshot);
 
 // Writes all the maps and kept values of the contents to the file. `progress` is as in
-// ExportOptions. Both functions throw std::runtime_error.
+// ExportOptions. These functions throw std::runtime_error.
 void fetch_maps(const study::StudyDirectory& directory, const Contents& contents, MapFile& file,
                 const std::function<void(double)>& progress, const Hurry& hurry);
 // The answer of /v1/accuracy.
 nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents,
                               const Hurry& hurry);
+std::vector<MapErrors> fetch_errors(const study::StudyDirectory& directory,
+                                    const Contents& contents, const Hurry& hurry);
 
 }  // namespace quorra::api

@@ -347,12 +347,17 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   // The ranks work this out while the file is being laid out.
   auto judged =
       std::async(std::launch::async, [&] { return fetch_accuracy(directory, contents, hurry); });
+  auto surveyed = std::async(std::launch::async, [&] {
+    return options.with_errors ? fetch_errors(directory, contents, hurry)
+                               : std::vector<MapErrors>();
+  });
   const Draft draft(arrays,
                     is_maps_file(arrays, directory) ? study::mode_within(directory.path()) : 0644);
   const auto file = with_only_chosen_maps(contents, format.create(draft.path(), contents));
   if (contents.gauge_values) fetch_gauge_values(client, contents, *file);
   if (format.has_maps()) fetch_maps(directory, contents, *file, options.progress, hurry);
   const nlohmann::json accuracy = judged.get();
+  std::vector<MapErrors> errors = surveyed.get();
   contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   file->close();
   if (format.create == create_netcdf) draft.seal();
@@ -386,7 +391,8 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                   warning_about(contents),
                   contents.verdict,
                   contents.tolerance_verdict,
-                  accuracy};
+                  accuracy,
+                  std::move(errors)};
 } catch (const ApiError& error) {
   // The servers refuse to go on with weights that they no longer have.
   if (error.temporary() || !has_been_edited(client, published)) throw;

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "api/export/map_errors.h"
 #include "study/directory/directory.h"
 
 namespace quorra::api {
@@ -29,6 +30,7 @@ struct ExportOptions {
   bool sampling_error = false;  // for every field, and not only those that ask for it
   bool without_values = false;  // leaves out those of keep_values and of the gauges
   bool each_run = false;        // in a CSV file, in place of the percentiles
+  bool with_errors = false;     // fills Exported::errors, for a report
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
   // Asked often while an answer is late, from any thread. Gives a reason to stop waiting for good,
@@ -75,6 +77,7 @@ struct Exported {
   Verdict verdict;
   std::string tolerance_verdict;  // empty if no field has a tolerance
   nlohmann::json accuracy;        // from /v1/accuracy
+  std::vector<MapErrors> errors;
 };
 
 // Throws UserError if the options suit no study. It is quick, and needs no servers.

@@ -1,7 +1,5 @@
 #include "api/service/layers.h"
 
-#include "estimator/confidence.h"
-
 namespace quorra::api {
 
 using estimator::Plane;
@@ -37,7 +35,7 @@ LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot,
                               std::back_inserter(own.map.planes), estimator::is_confidence);
   std::ranges::copy_if(selection.statistics, std::back_inserter(of_levels.map.statistics),
                        [](const estimator::Statistic& one) { return one.kind == Kind::kLevel; });
-  LayerPlan plan;
+  LayerPlan plan{{runs, uncounted}};
   for (size_t layer = 0; layer < selection.layers(); ++layer) {
     const estimator::Statistic& statistic = selection.statistics[layer / selection.planes.size()];
     const Plane plane = selection.planes[layer % selection.planes.size()];

@@ -5,6 +5,7 @@
 #include "api/service/query.h"
 #include "api/service/selection.h"
 #include "api/service/weights.h"
+#include "estimator/confidence.h"
 
 namespace quorra::api {
 
@@ -19,6 +20,7 @@ struct LayerPlan {
     double value;
   };
 
+  estimator::EqualRuns runs;  // from which the confidence intervals are
   std::vector<Question> questions;
   std::vector<Constant> constants;  // the ends of confidence intervals that have no limit
 };

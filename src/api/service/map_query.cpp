@@ -98,6 +98,10 @@ class MapQuery final : public Query {
       header_["confidence_warning"] = study::kConfidenceWarning;
     layers_ =
         plan_layers(selection_, snapshot, scenario_, field_, study_info_.study.design, weights);
+    if (std::ranges::any_of(selection_.planes, estimator::is_confidence)) {
+      header_["equal_runs"] = {{"counted", layers_.runs.counted},
+                               {"uncounted", layers_.runs.uncounted}};
+    }
     if (needs(estimator::Option::kSensitivity)) {
       Sensitivity sensitivity = sensitivity_at(study_info_, field_, snapshot, scenario_, weights);
       if (!layers_.questions.empty()) {

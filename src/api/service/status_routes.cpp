@@ -56,6 +56,20 @@ Json slow_runs_json(const coordinator::Health& health) {
   return runs;
 }
 
+// Whether they are known to be on one file system, be it local or shared.
+bool share_a_disk(const RankStats& one, const RankStats& other) {
+  return (one.device_identity && other.device_identity == one.device_identity) ||
+         (one.disk_identity && other.disk_identity == one.disk_identity);
+}
+
+// A disk is called after the first rank that is on it.
+std::string disk_of(const coordinator::RankHealth& rank, const coordinator::Health& health) {
+  for (const coordinator::RankHealth& first : health.ranks) {
+    if (share_a_disk(first.stats, rank.stats)) return first.card.name;
+  }
+  return rank.card.name;
+}
+
 Json nodes_json(const coordinator::Health& health) {
   Json nodes = Json::array();
   for (const protocol::NodeCard& card : health.coordinators) {
@@ -68,7 +82,9 @@ Json nodes_json(const coordinator::Health& health) {
     node.update({{"problem", rank.problem},
                  {"primaries", rank.primaries},
                  {"backups", rank.backups},
-                 {"most_primaries", rank.most_primaries}});
+                 {"most_primaries", rank.most_primaries},
+                 {"disk", disk_of(rank, health)},
+                 {"free_bytes", rank.stats.free_bytes ? Json(*rank.stats.free_bytes) : Json()}});
     for (const RankFigure& figure : kRankFigures) {
       node["stats"][figure.name] = rank.stats.*figure.value;
     }
@@ -178,8 +194,7 @@ bool copies_share_a_disk(const protocol::LedgerState& ledger, const coordinator:
     if (holders.empty()) continue;
     const RankStats& first = stats[holders.front()];
     const auto is_with_first = [&](const RankName& rank) {
-      return (first.device_identity && stats[rank].device_identity == first.device_identity) ||
-             (first.disk_identity && stats[rank].disk_identity == first.disk_identity);
+      return share_a_disk(first, stats[rank]);
     };
     if (std::all_of(holders.begin() + 1, holders.end(), is_with_first)) return true;
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cli/operate/how_far_off.h"
+#include "cli/operate/pilot.h"
 #include "cli/report/summary.h"
 #include "cli/report/table.h"
 #include "launcher/ending.h"
@@ -21,9 +23,9 @@ std::string failures(json failed, size_t most) {
   const size_t count = failed.size();
   if (count > most) failed.erase(failed.begin() + most, failed.end());
   return fmt::format(
-      "\n{} failed on every attempt. The maps leave them out, which biases the percentiles if\n"
+      "{} failed on every attempt. The maps leave them out, which biases the percentiles if\n"
       "failure depends on the parameters. Their logs are in runs/; --retry-failed tries again.\n"
-      "{}{}",
+      "{}{}\n",
       count == 1 ? "1 run" : fmt::format("{} runs", count), readable_runs(failed, "  "),
       count > most ? "  ... report.txt lists them all.\n" : "");
 }
@@ -34,6 +36,17 @@ std::string unchecked_meshes(const json& counts) {
       "The order of the cells was not checked for {} of the {} counted runs, because they gave no "
       "centres of the study's mesh.",
       shown(counts["without_centres"]), shown(counts["committed"]));
+}
+
+// Also keeps the samples from which they follow, so that the study can serve as a pilot.
+std::string warnings_of_samples(api::ApiClient& api, const study::StudyDirectory& directory) try {
+  const json status = api.get("/v1/status");
+  if (status["serving"] != true || status["committed"] == 0) return "";
+  const FieldSamples samples = sample_fields(api, directory.layout(), status, false);
+  keep_samples(directory, samples);
+  return readable_warnings(outlook_of(api, directory.layout(), status, samples));
+} catch (const api::ApiError&) {
+  return "";  // advice is not worth the loss of the report
 }
 
 std::string last_line(const api::MapsIdentity& maps) {
@@ -79,14 +92,15 @@ std::string write_report(api::ApiClient& api, const study::StudyDirectory& direc
           ? ""
           : paragraph(verdict.statement) + paragraph(kept ? verdict.text : "") +
                 paragraph(unchecked_meshes(counts)) + readable_accuracy(exported.accuracy);
+  const std::string errors = how_far_off(exported.errors) + warnings_of_samples(api, directory);
   const auto report = [&](size_t most_failures) {
-    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}",
-                       paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
-                       shown(counts["committed"]), shown(counts["total"]),
-                       shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
-                       paragraph(tolerances), paragraph(model.at("statement").get<std::string>()),
-                       ending ? paragraph(ending->remarks) + paragraph(ending->core_time) : "",
-                       accuracy);
+    return fmt::format(
+        "{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n\n{}{}{}{}{}{}",
+        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
+        shown(counts["committed"]), shown(counts["total"]), shown(counts["resubmitted"]),
+        failed.size(), errors, failures(failed, most_failures), paragraph(tolerances),
+        paragraph(model.at("statement").get<std::string>()),
+        ending ? paragraph(ending->remarks) + paragraph(ending->core_time) : "", accuracy);
   };
   replace_file(directory.path() / study::Entry::kReport,
                report(SIZE_MAX) + "\n" + last_line(exported.identity),

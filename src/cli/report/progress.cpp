@@ -73,10 +73,12 @@ void Progress::update(const nlohmann::json& status, const std::string& remark) {
     remark_printed_ = false;
   }
   const bool lasting = !remark.empty() && now - remark_since_ > kPassingRemark;
-  if (lasting && !std::exchange(remark_printed_, true)) {
-    std::printf("%s%s\n", on_terminal_ ? "\r\033[K" : "", remark.c_str());
-  }
+  if (lasting && !std::exchange(remark_printed_, true)) say(remark + "\n");
   show(lasting);
+}
+
+void Progress::say(const std::string& lines) const {
+  if (!lines.empty()) std::printf("%s%s", on_terminal_ ? "\r\033[K" : "", lines.c_str());
 }
 
 void Progress::update(double share, std::string figures) {

@@ -16,6 +16,8 @@ class Progress {
 
   // `status` is /v1/status. `remark` says why the study is held up, if it is.
   void update(const nlohmann::json& status, const std::string& remark);
+  // Prints these lines, if there are any, above the bar.
+  void say(const std::string& lines) const;
   // For work other than runs.
   void update(double share, std::string figures);
 

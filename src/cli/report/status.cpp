@@ -7,6 +7,7 @@
 
 #include "api/client/access.h"
 #include "api/client/tokens.h"
+#include "cli/report/outlook.h"
 #include "cli/report/table.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
@@ -188,6 +189,7 @@ std::string readable_status(const json& status, const std::string& page) {
                             ? "copies are being made or checked"
                             : "but a host's loss could stop it: " + shown(status["weakness"]),
                         page);
+    text += readable_disks(status.value("outlook", json()));
     if (status.value("one_disk", json()) == true) {
       text +=
           "  disks   results have all their copies on one disk or file system, and would be lost "
