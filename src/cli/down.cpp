@@ -5,6 +5,7 @@
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/commission.h"
 #include "cluster/roster/host_config.h"
 #include "cluster/supervisor/processes.h"
 #include "launcher/node.h"
@@ -90,7 +91,9 @@ int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
-  cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
+  const cluster::Roster before(directory);
+  cluster::stop_processes(before, {cluster::Roster::kRunLock,
+                                   cluster::stand_in_name(cluster::lease_holder(before).host)});
   const bool is_deaf = is_launchers_host_deaf(cluster::Roster(directory));
   const std::string drained = drained_host_with_a_run(cluster::Roster(directory));
   const auto [left, untold] = bring_down(directory);

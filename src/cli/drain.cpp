@@ -266,7 +266,7 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
   if (wanted) fmt::print(stderr, "warning: the study is still waiting for {}\n", *wanted);
 }
 
-// It is the user's own command, so Quorra cannot move it.
+// It is not moved while it works, since that would end the runs on its machine.
 void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::NodeSpec>& named) {
   const std::optional<cluster::NodeSpec> launcher = roster.spec(cluster::kLauncherName);
   const bool launching = roster.mode().kind == cluster::ServerMode::Kind::kRun ||
@@ -277,8 +277,8 @@ void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::
     return;
   }
   fmt::print(stderr,
-             "warning: `quorra run` was started on {}. Once that is off, no more runs are launched "
-             "until you give the command on another host.\n",
+             "warning: the runs are launched from {}. Once that is off, another host takes over if "
+             "it can, and `quorra status` says if none does.\n",
              launcher->host_config.host);
 }
 

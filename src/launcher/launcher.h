@@ -38,6 +38,7 @@ struct LauncherConfig {
   std::filesystem::path dir;                     // the study's: see BadEndings
   std::function<void()> confer = [] {
   };  // writes its post(), and then has it hear() the others' afresh
+  std::function<void()> confirm_lease = [] {};  // before jobs start; throws if it has been lost
 };
 
 class Launcher {

@@ -47,12 +47,13 @@ std::string Launcher::wait_reason() const {
                      streak_.failing_runs().size());
 }
 
-// Those whose answer was lost, or whose launcher was killed before it could start them.
+// Those whose answer was lost, or whose launcher was killed before it could start them. Not
+// those of an earlier term, whose launcher may only be paused.
 void Launcher::start_leftover_claims() {
   std::vector<protocol::Attempt> leftovers;
   for (const auto& [run, attempt] : book_.open()) {
     const JobId id = {run, attempt.number};
-    if (is_ours(attempt) && attempt.state == protocol::Attempt::State::kClaimed &&
+    if (attempt.owner == config_.owner && attempt.state == protocol::Attempt::State::kClaimed &&
         !watched_.contains(id) && !workspace_.was_prepared(id)) {
       leftovers.push_back(attempt);
     }
@@ -231,6 +232,7 @@ void Launcher::start_together(std::span<const protocol::Attempt> attempts) {
   } catch (const StartRefused& refusal) {
     refusal_ = refusal;
   }
+  config_.confirm_lease();
   const std::map<JobId, StartRefused> refusals = scheduler_.start_lined_up();
   if (!refusals.empty()) refusal_ = refusals.begin()->second;
   for (const JobId id : lined_up) {

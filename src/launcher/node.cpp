@@ -11,6 +11,7 @@
 #include "launcher/files/model_guard.h"
 #include "launcher/files/work_dirs.h"
 #include "launcher/launcher.h"
+#include "launcher/lease.h"
 #include "launcher/packed_scheduler.h"
 #include "launcher/slurm_scheduler.h"
 #include "platform/os/files.h"
@@ -44,14 +45,14 @@ class StudyChanged : public std::exception {};
 
 // Once `stop` is set, calls give up after two seconds: frozen servers must not delay it.
 std::unique_ptr<Servers> first_launchers_servers(const study::StudyDirectory& directory,
-                                                 const study::Study& study,
+                                                 const study::Study& study, Lease& lease,
                                                  const std::atomic<bool>& stop) {
   const auto client = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                        [&stop] { return stop.load(); });
   return servers_through(
-      [client, &stop, edits = EditWatch(directory, study)](const std::string& target,
-                                                           const nlohmann::json& body) mutable {
-        nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
+      [client, &lease, &stop, edits = EditWatch(directory, study)](
+          const std::string& target, const nlohmann::json& body) mutable {
+        nlohmann::json answer = lease.call(*client, target, body);
         if (!stop && edits.shows_an_edit(answer, *client))
           throw UserError("the study has been edited, so the launcher starts again.");
         return answer;
@@ -93,14 +94,14 @@ class Shift {
         further_(further),
         stop_(stop),
         stop_is_doubtful_(site.stop_is_doubtful),
-        term_(site.term),
+        lease_(directory, site, stop),
         servers_(further ? further_launchers_servers(directory, study, stop)
-                         : first_launchers_servers(directory, study, stop)),
+                         : first_launchers_servers(directory, study, lease_, stop)),
         work_dirs_(study, directory.path(), directory.credentials(),
                    directory.layout().estimator.planned_runs),
         scheduler_(make_scheduler(study.runs, site.allocation)),
         peers_(directory.path(), further ? site.allocation.name : "", study.runs.silence_timeout,
-               term_ ? std::optional(term_().value_or(0)) : std::nullopt),
+               site.term != 0 ? std::optional(site.term) : std::nullopt),
         doorbell_(site.host, site.listen.empty() ? site.host : site.listen, peers_.own().notify),
         launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {
     hold_to_one_model(work_dirs_.model_files(), directory, stop);
@@ -109,7 +110,8 @@ class Shift {
 
   // Returns nothing, and ends every job, if it is stopped or `goes_on` says no. That is asked
   // before each step, and is given the launcher's wait reason.
-  std::optional<Ending> work(const std::function<bool(const Peers&, const std::string&)>& goes_on) {
+  std::optional<Ending> work(
+      const std::function<bool(const Peers&, const std::string&)>& goes_on) try {
     std::optional<Ending> ending;
     while (!stop_ && !ending) {
       if (std::optional<PeerNews> news =
@@ -127,10 +129,15 @@ class Shift {
         launcher_.hear(notice, LauncherClock::now());
       }
     }
+    lease_.check();
     post(true);  // first, or further launchers would take up the runs that we give up
-    const bool jobs_are_adopted = scheduler_->queues() && term_ && !term_();
-    if (!ending && !jobs_are_adopted) has_left_jobs_ = !launcher_.stop(stop_is_doubtful_());
+    if (!ending) has_left_jobs_ = !launcher_.stop(stop_is_doubtful_());
     return ending;
+  } catch (const api::Superseded& error) {  // the attempts and the files are now its successor's
+    spdlog::warn(error.what());
+    if (!scheduler_->queues() && !lease_.has_passed_on_this_machine()) scheduler_->cancel_all();
+    has_left_jobs_ = true;
+    return std::nullopt;
   }
   bool has_left_jobs() const { return has_left_jobs_; }
 
@@ -170,11 +177,13 @@ class Shift {
         .owner = peers_.owner(),
         .predecessor = peers_.own(),
         .dir = directory_.path(),
-        .confer = [this] {
-          post(false);
-          if (auto news = peers_.read_now(LauncherClock::now(), true))
-            launcher_.hear(std::move(*news));
-        }};
+        .confer =
+            [this] {
+              post(false);
+              if (auto news = peers_.read_now(LauncherClock::now(), true))
+                launcher_.hear(std::move(*news));
+            },
+        .confirm_lease = [this] { lease_.confirm(); }};
     if (allocation.end) {
       config.end = LauncherClock::now() + (*allocation.end - std::chrono::system_clock::now());
     }
@@ -192,7 +201,7 @@ class Shift {
   const bool further_;
   const std::atomic<bool>& stop_;
   const std::function<bool()> stop_is_doubtful_;
-  const std::function<std::optional<uint64_t>()> term_;
+  Lease lease_;
   std::unique_ptr<Servers> servers_;
   WorkDirs work_dirs_;
   std::unique_ptr<Scheduler> scheduler_;

@@ -18,14 +18,15 @@ struct Site {
   Allocation allocation;  // what it may pack runs into
   // Whether the signal to stop may have come from a job.
   std::function<bool()> stop_is_doubtful = [] { return false; };
-  // The first launcher's term (see peers.h), until another host has taken over.
-  std::function<std::optional<uint64_t>()> term;
+  uint64_t term = 0;  // of the first launcher's lease; 0 for one that only ends jobs
+  // Nothing until this host has heard of a later term; then whether its holder is on this machine.
+  std::function<std::optional<bool>()> successor = [] { return std::nullopt; };
 };
 
 // The first launcher, of which a study may have only one at a time. Returns when the study has
 // ended, having written how (see ending.h); or within 15 s of `stop`, having ended every job. A
 // stop should come while the servers still run. If the process is killed instead, its jobs go on,
-// and the next launcher adopts them.
+// and the next launcher adopts them. If it loses its lease, it ends only those that cannot be.
 void run_launcher(const study::StudyDirectory& directory, const study::Study& study,
                   const Site& site, const std::atomic<bool>& stop);
 

@@ -61,7 +61,7 @@ Peers::Peers(const std::filesystem::path& study_dir, const std::string& allocati
   if (!allocation.empty()) {
     own_.owner = fmt::format("{} in {}", kFirstOwner, allocation);
   } else if (term || own_.owner.empty()) {
-    own_.owner = fmt::format("{} #{:016x}", kFirstOwner, term.value_or(UINT64_MAX));
+    own_.owner = api::owner_of_term(term.value_or(UINT64_MAX));
   }
 }
 

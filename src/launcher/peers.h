@@ -7,13 +7,13 @@
 #include <optional>
 #include <set>
 
+#include "api/client/launcher_lease.h"
 #include "launcher/core_time.h"
 
 namespace quorra::launcher {
 
-// How the owner of every launcher's attempts begins. A further one adds its allocation. The first
-// adds its *term*, which grows when another host takes over, so that a later one's name sorts last.
-constexpr std::string_view kFirstOwner = "quorra launcher";
+// A further launcher adds its allocation to this, and the first the term of its lease.
+using api::kFirstOwner;
 inline bool is_a_first_owner(std::string_view owner) {
   return owner.substr(0, owner.find(" #")) == kFirstOwner;
 }

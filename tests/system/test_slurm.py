@@ -6,7 +6,14 @@ from typing import Any, Callable
 
 import pytest
 
-from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
+from support.cluster import (
+    TIMEOUT_S,
+    Cluster,
+    MakeCluster,
+    private_network,
+    send_signal,
+    wait_until,
+)
 from support.launched import (
     attempts_started,
     job_processes,
@@ -160,3 +167,25 @@ def test_a_job_that_is_kept_from_the_users_variables_still_has_its_own(
     script_solver(cluster, f"assert {seen} == {['KEPT'][: export == 'KEPT']}")
     cluster.run()
     assert manifest_of(cluster) == [0, 1]
+
+
+def test_another_host_adopts_the_jobs_of_a_lost_launcher_and_finishes(
+    slurm: Slurm, make_study: MakeStudy
+) -> None:
+    cluster = make_study(count=5, concurrency=2)
+    hosts = [private_network() + "1" for _ in range(3)]
+    cluster.revise({"server": {"ranks": 3, "host": hosts[0]}})
+    # As with ssh, the other hosts have none of the user's variables.
+    shell = f"env -i PATH={os.environ['PATH']} sh -c"
+    running = cluster.start_run("--hosts", ",".join(hosts), "--remote-shell", shell)
+    wait_until_holding(cluster, 2)
+    names = [node["name"] for node in cluster.nodes() if node["host"] == hosts[0]]
+    lost = [running.pid, *(pid for name in names for pid in cluster.processes(name))]
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for pid in lost:
+            send_signal(pid, number)
+    wait_until(lambda: cluster.processes("launcher"), "another launcher")
+    release(cluster)
+    wait_until(lambda: cluster.status()["stopped"], "the study to end")
+    assert manifest_of(cluster) == list(range(5))
+    assert attempts_started(cluster) == [(run, 1) for run in range(5)]

@@ -257,6 +257,8 @@ const std::map<std::string_view, void (*)(const json&)> kChecks = {
        flag(answer, "votes");
        whole(answer, "handoffs");
      }},
+    {"/v1/launcher", [](const json& answer) { whole(answer, "silent_s"); }},
+    {"/v1/leases", [](const json& answer) { whole(answer, "term", UINT64_MAX); }},
     {"/v1/leader", [](const json& answer) { flag(answer, "leading"); }},
     {"/v1/proposals", check_missing},
     {"/v1/runs", check_runs},

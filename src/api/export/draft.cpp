@@ -87,6 +87,7 @@ void Draft::sync() const {
 }
 
 void Draft::move_into_place() const {
+  WriteGuard::check();
   fs::rename(reach(name_), reach(final_));
   remove_abandoned(final_, kLongestIdleDraft);
 }

@@ -21,7 +21,8 @@ class Draft {
   void write(std::string_view text) const;
   void seal() const;
   void sync() const;
-  // Also removes that file's other drafts, if their writers were killed.
+  // Heeds this thread's WriteGuard. Also removes that file's other drafts, if their writers were
+  // killed.
   void move_into_place() const;
 
  private:

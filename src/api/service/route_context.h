@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "api/service/answer_cache.h"
+#include "api/service/lease_book.h"
 #include "api/service/ledger_json.h"
 #include "api/service/long_lists.h"
 #include "api/service/study_info.h"
@@ -65,6 +66,7 @@ class RouteContext {
   LongLists long_lists;
   RunTally tally;
   Manifests manifests;
+  LeaseBook lease_book;
   std::vector<std::weak_ptr<const Call>> waiting_viewers;  // for news of attempts
   std::map<uint64_t, protocol::Piece> pieces;  // that were sent for a proposal, by checksum
   std::weak_ptr<const void> defining;          // while one is on its way into the ledger
@@ -89,6 +91,7 @@ class RouteContext {
       std::make_shared<int>();  // each such request shares it
   std::string relay_failed_to_;
   Time relay_failed_at_;
+  Ticker lease_ticker_{coordinator_loop_, 1s, [this] { lease_book.pass_a_second(); }};
   Lifetime lifetime_;
 
   OsLoop loop_;

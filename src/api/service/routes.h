@@ -33,6 +33,13 @@ void post_retries(RouteContext& context, const CallPtr& call);
 void post_settings(RouteContext& context, const CallPtr& call);
 void post_drain(RouteContext& context, const CallPtr& call);
 
+// lease_routes.cpp
+void get_launcher(RouteContext& context, const CallPtr& call);
+void post_leases(RouteContext& context, const CallPtr& call);
+// Runs `step`, but answers 409 if that owner is of a launcher's term which a later one has ended.
+void unless_superseded(RouteContext& context, const CallPtr& call, const std::string& owner,
+                       const Task& step);
+
 // definition_routes.cpp
 void get_definition(RouteContext& context, const CallPtr& call);
 void post_pieces(RouteContext& context, const CallPtr& call);

@@ -113,6 +113,8 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/runs", {"state", "first", "limit"}, get_runs},
     {"GET", "/v1/runs/", {}, get_runs},
     {"GET", "/v1/attempts", {"cursor", "wait", "owner"}, get_attempts},
+    {"GET", "/v1/launcher", {}, get_launcher},
+    {"POST", "/v1/leases", {}, post_leases},
     {"POST", "/v1/claims", {}, post_claims},
     {"POST", "/v1/models", {}, post_models},
     {"POST", "/v1/fences", {}, post_fences},

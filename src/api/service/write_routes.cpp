@@ -154,7 +154,8 @@ void post_claims(RouteContext& context, const CallPtr& call) {
     check_members(one, {"run", "attempt", "owner"});
     claims.push_back({whole_member(one, "run"), whole_member(one, "attempt", 1), owner_in(one)});
   }
-  submit_claims(context, call, claims);
+  unless_superseded(context, call, claims.empty() ? "" : claims.front().owner,
+                    [=, &context] { submit_claims(context, call, claims); });
 }
 
 void post_fences(RouteContext& context, const CallPtr& call) {

@@ -8,6 +8,7 @@
 #include "cli/operate/definition.h"
 #include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/commission.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -145,6 +146,9 @@ void write_invitation(const study::StudyDirectory& directory, const fs::path& fi
   Invitation invitation{directory.secret(), directory.identity_text(),
                         cache ? std::move(cache->definition) : directory.definition()};
   invitation.items = roster.map().list();
+  // It has the user's environment.
+  std::erase_if(invitation.items,
+                [](const auto& item) { return item.key == cluster::kCommissionKey; });
   invitation.earlier_timelines = directory.earlier_timelines();
   const std::string contents = fmt::format("{}{}", kHeading, text_of(encode(invitation)));
   replace_file(file, study::sealed(kSealName, contents), 0600);

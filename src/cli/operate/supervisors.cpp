@@ -68,6 +68,12 @@ Supervisors::Supervisors(const study::StudyDirectory& directory, cluster::Roster
       restarter_(directory, roster),
       run_lock_(run_lock) {}
 
+std::vector<std::string> Supervisors::hosts() const {
+  std::vector<std::string> names;
+  for (const cluster::HostConfig& each : host_configs_) names.push_back(each.host);
+  return names;
+}
+
 void Supervisors::keep() {
   if (directory_.is_replaced()) {
     throw UserError(fmt::format("{} has been deleted or replaced, so the study has stopped.",

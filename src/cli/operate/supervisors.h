@@ -23,6 +23,7 @@ class Supervisors {
               std::vector<cluster::HostConfig> host_configs, std::string remote_shell,
               const cluster::NodeLock* run_lock = nullptr);
 
+  std::vector<std::string> hosts() const;
   // Starts any supervisor that is not running.
   void restart();
   // The same, but throws if the study has been stopped or taken away.

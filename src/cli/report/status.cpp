@@ -7,6 +7,7 @@
 
 #include "api/client/access.h"
 #include "api/client/tokens.h"
+#include "cli/report/missing_launcher.h"
 #include "cli/report/outlook.h"
 #include "cli/report/table.h"
 #include "cluster/roster/assignment.h"
@@ -158,6 +159,8 @@ json StatusReader::read() {
   }
   status["nodes"] = std::move(nodes);
   status["stopped"] = !any_running;
+  if (status["serving"] == true && status["waiting_for"] == "")
+    status["waiting_for"] = missing_launcher(api_, roster_);
   if (!any_running) {
     status["waiting_for"] = "`quorra run` or `quorra up` to start the servers";
   }

@@ -7,6 +7,7 @@
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/commission.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/host_config.h"
 #include "cluster/roster/node_lock.h"
@@ -52,7 +53,8 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
     host.runs_here |= here;
     host.left_behind |= cluster::was_left_behind(directory, roster, spec.name);
     host.has_coordinator |= spec.role == cluster::Role::kCoordinator && !retired;
-    host.launches |= spec.role == cluster::Role::kLauncher && roster.runner(name);
+    host.launches |= spec.role == cluster::Role::kLauncher && roster.runner(name) &&
+                     !cluster::lease_holder(roster).stands_in;
     if (spec.role == cluster::Role::kSupervisor) {
       host.drained = retired;
       host.uses_this_directory = roster.is_shared_with(name);

@@ -9,6 +9,7 @@
 #include "cli/operate/turn.h"
 #include "cli/start/readers.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/commission.h"
 #include "cluster/roster/gossip.h"
 #include "launcher/ending.h"
 #include "launcher/files/templates.h"
@@ -74,6 +75,12 @@ void take_back_start(const study::StudyDirectory& directory, uint64_t last_stop)
   const std::string stop = roster.map().items().at(key).text;
   cluster::Roster::forget(directory, [&](const std::string& each) { return each == key; });
   cluster::Roster(directory).map().merge({{key, last_stop, stop}});
+}
+
+// Its launcher goes on until this command has taken the lease.
+bool is_stood_in_for(const cluster::Roster& roster) {
+  const cluster::LeaseHolder holder = cluster::lease_holder(roster);
+  return holder.stands_in && roster.is_running(cluster::stand_in_name(holder.host));
 }
 
 // A drained host has no supervisor to pass on that its `quorra run` has ended.
@@ -163,7 +170,8 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   if (reading_ ? is_first_start(start.roster) : edit_->sets_start_keys())
     assignment.roster.set(cluster::StartKeys::of(study_));
   const bool stays_up = command == Request::Command::kUp;
-  cluster::stop_processes(start.roster, {cluster::kLauncherName});
+  if (!is_stood_in_for(start.roster))
+    cluster::stop_processes(start.roster, {cluster::kLauncherName});
   if (reading_ ? !decision.was_up : !stays_up) take_run_lock(start.roster);
   if (edit_ && edit_->has_heard_a_leader() && model_->is_a_change() && !is_same_model_)
     model_->settle(*directory_);
@@ -175,11 +183,9 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   commit_to_start(start);
   cluster::Roster& roster = roster_.emplace(*directory_);
   if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
-  if (command == Request::Command::kRun) {
-    std::vector<std::string> hosts;
-    for (const cluster::HostConfig& each : assignment.host_configs) hosts.push_back(each.host);
-    roster.set_kept_hosts(ProcessId::own(), hosts);
-  }
+  // A study that was cut short is launched again only by `quorra run`, and with its new file.
+  if (command == Request::Command::kRun || (stays_up && decision.running.empty()))
+    cluster::withdraw_commission(roster);
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
   if (edit_) edit_->store(roster, assignment.roster, command == Request::Command::kRun);
   roster.store(assignment.roster);
@@ -199,6 +205,8 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   }
   supervisors_.emplace(*directory_, roster, std::move(assignment.host_configs),
                        host_options.remote_shell, run_lock_.get());
+  if (command == Request::Command::kRun)
+    roster.set_kept_hosts(ProcessId::own(), supervisors_->hosts());
   supervisors_->keep();
   // Or the next command could find nothing running, take the study for its own, and stop it.
   supervisors_->await_newborns();
@@ -223,7 +231,9 @@ StartedStudy::~StartedStudy() {
   if (directory_->is_replaced() || (run_lock_ && run_lock_->displaced())) return;
   try {
     // The jobs of a launcher that was killed are not a reader's to end: the next will adopt them.
-    if (run_lock_ && !reading_ && !has_given_way_) stop_launching(*directory_, *roster_);
+    roster_->refresh();
+    if (run_lock_ && !reading_ && !has_given_way_ && !is_stood_in_for(*roster_))
+      stop_launching(*directory_, *roster_);
     if (run_lock_) sign_off_if_drained(*directory_, *roster_, host_config_.host);
     if (own_mode_) stop_own_servers();
     roster_->refresh();
@@ -268,7 +278,6 @@ void StartedStudy::give_way_to(const std::string& host) {
   if (own_mode_ == roster_->mode())
     roster_->set(cluster::ServerMode{cluster::ServerMode::Kind::kRun, host});
   own_mode_.reset();
-  cluster::stop_processes(*roster_, {cluster::kLauncherName});
 }
 
 bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {

@@ -26,7 +26,8 @@ class StartedStudy {
   // Waits for the servers, and hands them what the study file has changed. False if interrupted.
   bool wait_until_ready(std::chrono::seconds timeout);
   void leave_up();
-  // Leaves the servers, and the jobs that it can adopt, to the `quorra run` on that host.
+  // Leaves the servers, and the jobs that it can adopt, to the `quorra run` on that host; or,
+  // without one, to the stand-ins.
   void give_way_to(const std::string& host);
   // Whether they end with this object.
   bool has_the_servers() const { return own_mode_.has_value(); }

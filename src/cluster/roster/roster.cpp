@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/roster/commission.h"
 #include "cluster/roster/node_lock.h"
 #include "platform/os/credentials.h"
 #include "platform/os/files.h"
@@ -322,7 +323,11 @@ ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(Ser
 // A stop overrides only the starts that are known here. Nobody may be left to hear of it, so if it
 // went by a clock that is ahead, it would also override the next start on another host.
 void Roster::set(ServerMode mode) {
-  if (mode.kind == ServerMode::Kind::kDown) return map_.post_successor(kModeKey, to_text(mode));
+  if (mode.kind == ServerMode::Kind::kDown) {
+    map_.post_successor(kModeKey, to_text(mode));
+    return withdraw_commission(*this);
+  }
+  if (this->mode().kind == ServerMode::Kind::kDown) withdraw_commission(*this);
   // Whatever the clocks say, it is later than any repeats of the stop that it follows.
   constexpr uint64_t kRepeats = 1000;
   map_.refresh(kModeKey);
@@ -361,14 +366,8 @@ bool Roster::is_kept_by_a_run(const std::string& host) const {
   const std::optional<NodeSpec> supervisor = spec(supervisor_name(host));
   return kept && std::ranges::count(kept->second, host) > 0 && supervisor &&
          supervisor->state == NodeSpec::State::kActive &&
-         read<std::string>(runner_key(kept->second.front())) == kept->first && is_running(kRunLock);
-}
-
-std::optional<uint64_t> Roster::launching_term(const std::string& host) const {
-  const std::optional<NodeSpec> launcher = spec(kLauncherName);
-  if (!launcher) return 0;  // as in a directory that has been deleted
-  if (launcher->host_config.host != host) return std::nullopt;
-  return map_.items().at(launcher->name + kSpecSuffix).version;
+         read<std::string>(runner_key(kept->second.front())) == kept->first &&
+         (is_running(kRunLock) || is_running(stand_in_name(kept->second.front())));
 }
 
 std::optional<StartKeys> Roster::start_keys() const { return read<StartKeys>(kStartKeysKey); }

@@ -80,7 +80,7 @@ struct NodeStatus {
 struct ServerMode {
   enum class Kind : uint8_t { kDown, kUp, kRun };
   Kind kind = Kind::kDown;
-  std::string host;  // for kRun: the host of that `quorra run`
+  std::string host;  // for kRun: the host of that `quorra run`; empty once others stand in for it
   bool reading =
       false;            // for kRun: it is `view` or `export`, for which a stopped study was started
   bool was_up = false;  // for `reading`: the study was not stopped, but had lost its hosts' power
@@ -148,7 +148,7 @@ class Roster {
   Absence absence(const std::string& host) const;
   void set(const std::string& host, Absence absence);
   ServerMode mode() const;
-  void set(ServerMode mode);
+  void set(ServerMode mode);  // no commission outlasts a stop
   // Whether the host has been told to stop, and its supervisor has not been heard of since.
   bool was_told_to_stop(const std::string& host) const;
   void set_told_to_stop(const std::string& host, bool told);
@@ -159,9 +159,6 @@ class Roster {
   // That process, on the first of these hosts, restarts their supervisors for as long as it lives.
   void set_kept_hosts(const ProcessId& process, const std::vector<std::string>& hosts);
   bool is_kept_by_a_run(const std::string& host) const;
-  // A number that grows whenever another host takes over the launching. Nothing once one has taken
-  // it from this host.
-  std::optional<uint64_t> launching_term(const std::string& host) const;
   // Nothing until the study has been started by this release.
   std::optional<StartKeys> start_keys() const;
   void set(const StartKeys& keys);

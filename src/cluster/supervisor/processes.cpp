@@ -11,6 +11,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cluster/roster/commission.h"
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/last_words.h"
 #include "platform/os/descriptor.h"
@@ -38,12 +39,14 @@ constexpr auto kTimeToPassAStopOn = 1s;
 
 std::atomic<bool> stop_requested;
 std::atomic<pid_t> stop_requester;  // 0 for the kernel
+std::atomic<int> interrupts;
+std::atomic<bool> defers_interrupt;
 
 void request_stop(int number, siginfo_t* signal, void* /*context*/) {
   stop_requester = signal->si_pid;
   stop_requested = true;
   eventfd_write(stop_event(), 1);
-  if (number == SIGINT) std::signal(SIGINT, SIG_DFL);
+  if (number == SIGINT && (++interrupts > 1 || !defers_interrupt)) std::signal(SIGINT, SIG_DFL);
 }
 
 // Returns the pid. Throws UserError.
@@ -109,7 +112,8 @@ std::map<int, std::string> local_processes(const Roster& roster,
 }
 
 std::chrono::seconds grace_of(const Roster& roster, const std::string& name) {
-  if (name == Roster::kRunLock || name.starts_with(supervisor_name(""))) {
+  if (name == Roster::kRunLock || name.starts_with(supervisor_name("")) ||
+      name.starts_with(kStandInPrefix)) {
     return kGraceOfOverseers;
   }
   if (const auto spec = roster.spec(name); spec && spec->role == Role::kRank) return kGraceOfRanks;
@@ -139,6 +143,13 @@ const std::atomic<bool>& catch_stop_signals() {
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) ::sigaction(number, &action, &before);
   if (before.sa_handler == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // under nohup
   return stop_requested;
+}
+
+void defer_second_interrupt(bool defers) {
+  defers_interrupt = defers;
+  if (defers || interrupts == 0) return;
+  std::signal(SIGINT, SIG_DFL);
+  if (interrupts > 1) ::raise(SIGINT);
 }
 
 static bool may_be_a_job(pid_t sender) {
@@ -184,11 +195,11 @@ std::set<std::string> local_nodes(const Roster& roster) {
   return running;
 }
 
-void stop_processes(const Roster& roster, const std::vector<std::string>& names) {
+static void stop_and_await(const Roster& roster, const std::map<int, std::string>& names_by_pid) {
   std::vector<std::pair<std::string, ProcessId>> stopping;
-  for (const auto& [pid, name] : local_processes(roster, names)) {
+  for (const auto& [pid, name] : names_by_pid) {
     const std::optional<ProcessId> process = ProcessId::of(pid);
-    if (!process || !std::ranges::count(names, name)) continue;
+    if (!process) continue;
     ::kill(pid, SIGTERM);
     ::kill(pid, SIGCONT);
     stopping.emplace_back(name, *process);
@@ -201,6 +212,12 @@ void stop_processes(const Roster& roster, const std::vector<std::string>& names)
       std::this_thread::sleep_for(5ms);
     }
   }
+}
+
+void stop_processes(const Roster& roster, const std::vector<std::string>& names) {
+  std::map<int, std::string> found = local_processes(roster, names);
+  std::erase_if(found, [&](const auto& each) { return !std::ranges::count(names, each.second); });
+  stop_and_await(roster, found);
 }
 
 void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs) {
@@ -273,6 +290,10 @@ void Restarter::disown_all_but(const std::vector<NodeSpec>& specs) {
   for (auto& [name, child] : children_) {
     if (!is_among(name, specs)) child.keepsake = Descriptor();
   }
+}
+
+void Restarter::stop(const std::string& name) {
+  if (const int pid = children_[name].pid) stop_and_await(roster_, {{pid, name}});
 }
 
 void Restarter::await_newborns() {

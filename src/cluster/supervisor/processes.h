@@ -24,6 +24,8 @@ constexpr std::string_view kKeeperPrefix = "keeper-";
 
 // From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
 const std::atomic<bool>& catch_stop_signals();
+// While this is on, a second SIGINT takes effect only when it is turned off. A third does at once.
+void defer_second_interrupt(bool defers);
 // A descriptor that becomes readable, for good, when that flag is set.
 int stop_event();
 // Whether the latest such signal came from one of a launcher's jobs, or from a process that has
@@ -66,6 +68,8 @@ class Restarter {
   void keep(const NodeSpec& spec, const std::vector<std::string>& remote_shell = {});
   // Call it with all that are still to be kept, whenever some may have been given to another host.
   void disown_all_but(const std::vector<NodeSpec>& specs);
+  // As stop_processes() does, but only to a process that this has started.
+  void stop(const std::string& name);
   // Collects the children that have ended, and says how each did.
   std::vector<std::string> reap();
   // Returns once each child holds its lock or has ended. Until then, a stop would overlook it.

@@ -143,7 +143,7 @@ void Supervisor::follow_roster() {
   to_stop_.clear();
   for (const NodeSpec& spec : roster_.specs()) {
     const bool mine = spec.host_config.host == host_ && spec.role != Role::kSupervisor;
-    if (!mine || spec.role == Role::kLauncher) continue;  // the launcher is `quorra run`'s
+    if (!mine || spec.role == Role::kLauncher) continue;  // that is the lease holder's
     if (is_among(spec.name, wanted_nodes)) {
       to_run_.push_back(spec);
     } else {

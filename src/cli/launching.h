@@ -1,0 +1,23 @@
+// The work of `quorra run`, and of a stand-in for it, once the servers are ready.
+#pragma once
+
+#include "cli/operate/supervisors.h"
+#include "cli/start/held_lease.h"
+
+namespace quorra::cli {
+
+struct Launching {
+  cluster::Roster& roster;
+  Supervisors& supervisors;  // which refresh that roster
+  const cluster::HostConfig& host_config;
+  HeldLease& lease;
+};
+
+// Keeps a launcher running until the study ends, writes the maps, and returns the exit code. Throws
+// UserError; or Superseded, having stopped its launcher.
+int launch_to_the_end(const Launching& launching);
+
+// Says so, and returns the exit code.
+int say_interrupted();
+
+}  // namespace quorra::cli

@@ -1,0 +1,132 @@
+// What a supervisor starts in the place of a `quorra run` whose host has been lost.
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include "api/client/access.h"
+#include "api/client/definition.h"
+#include "api/client/launcher_lease.h"
+#include "api/client/model.h"
+#include "cli/command.h"
+#include "cli/launching.h"
+#include "cli/operate/stopping.h"
+#include "cli/report/table.h"
+#include "launcher/files/model_files.h"
+#include "platform/os/files.h"
+#include "study/directory/names.h"
+
+namespace quorra::cli {
+namespace {
+
+using Mode = cluster::ServerMode;
+
+// Solvers inherit these from whoever launches them.
+void take_on_habits(const cluster::Commission& commission) {
+  ::umask(commission.file_mask);
+  rlimit stack{};
+  ::getrlimit(RLIMIT_STACK, &stack);
+  stack.rlim_cur = std::min<rlim_t>(commission.stack_limit, stack.rlim_max);
+  ::setrlimit(RLIMIT_STACK, &stack);
+  std::error_code absent;
+  std::filesystem::current_path(commission.work_dir, absent);
+}
+
+// Before the lease is taken, so that a host that is fit gets it instead.
+void check_can_launch(const study::StudyDirectory& directory) {
+  study::check_linked_runs(directory);
+  api::ApiClient api(api::api_access(directory));
+  const study::Study study = api::published_study(api, directory);
+  if (!is_there(study.home))
+    throw UserError(fmt::format("it does not have the folder {}", study.home.string()));
+  const bool submits = study.runs.scheduler == study::SchedulerKind::kSlurm;
+  const std::string program = submits ? "sbatch" : study.runs.command.at(0);
+  const bool is_found = program == "quorra" || program.find('{') != program.npos ||
+                        is_there(study.home / program) || on_search_path(program);
+  if (!is_found && study.runs.scheduler != study::SchedulerKind::kPacked)
+    throw UserError(fmt::format("it does not have the program {}", program));
+  launcher::ModelFiles files(study, directory.path());
+  const std::string objection =
+      api::objection_to(files.model(), api.get("/v1/model"), files.unsure_parts());
+  if (!objection.empty()) throw UserError(objection);
+}
+
+// This one first. Hosts that `quorra run` started share its directory, and its remote shell.
+std::vector<cluster::HostConfig> hosts_to_keep(const cluster::Roster& roster,
+                                               const cluster::Commission& commission,
+                                               const cluster::HostConfig& here) {
+  std::vector<cluster::HostConfig> kept = {here};
+  if (std::ranges::count(commission.hosts, here.host) == 0) return kept;
+  for (const std::string& host : commission.hosts) {
+    const std::optional<cluster::NodeSpec> spec = roster.spec(cluster::supervisor_name(host));
+    if (spec && host != here.host) kept.push_back(spec->host_config);
+  }
+  return kept;
+}
+
+// Servers that were to end with `quorra run` now end with the study, whichever host finishes it.
+// A signal is taken for this host's shutdown, and leaves the study to the next stand-in.
+int go_on(cluster::Roster& roster, const cluster::Commission& commission,
+          const cluster::HostConfig& here) {
+  const study::StudyDirectory& directory = roster.directory();
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
+  const Mode until_the_end{Mode::Kind::kRun};
+  int code = Command::kRefused;
+  {
+    HeldLease lease(directory, here, commission);
+    spdlog::warn("{} has taken over the launching", here.host);
+    try {
+      roster.refresh();
+      if (roster.mode().kind == Mode::Kind::kRun && !roster.mode().reading)
+        roster.set(until_the_end);
+      Supervisors supervisors(directory, roster, hosts_to_keep(roster, commission, here),
+                              commission.remote_shell);
+      roster.set_runner(here.host, ProcessId::own());
+      roster.set_kept_hosts(ProcessId::own(), supervisors.hosts());
+      code = launch_to_the_end({roster, supervisors, here, lease});
+    } catch (const std::runtime_error&) {
+      lease.leave_to_another();
+      throw;
+    }
+  }
+  stop_launching(directory, roster);
+  roster.refresh();
+  if (!stop_requested && roster.mode() == until_the_end)
+    bring_down(directory, Jobs::kEnded, until_the_end);
+  return code;
+}
+
+int stand_in(const study::StudyDirectory& directory, const std::string& name) {
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
+  cluster::Roster roster(directory);
+  const std::string host = name.substr(cluster::kStandInPrefix.size());
+  const cluster::HostConfig here = roster.spec(cluster::supervisor_name(host)).value().host_config;
+  const auto lock = cluster::NodeLock::try_take(directory, roster.lock_file(name));
+  const std::optional<cluster::Commission> commission = cluster::open_commission_in(roster);
+  if (!lock || !commission) return 0;
+  try {
+    take_on_habits(*commission);
+    check_can_launch(directory);
+    return go_on(roster, *commission, here);
+  } catch (const api::Superseded& error) {
+    spdlog::info(error.what());
+    return 0;
+  } catch (const api::ApiError&) {
+    throw;  // which is no fault of this host's
+  } catch (const std::runtime_error& error) {
+    roster.refresh();
+    if (cluster::open_commission_in(roster))
+      cluster::post_why_not_standing_in(roster, host, first_line(error.what()));
+    throw;
+  }
+}
+
+const Command kStandIn("stand-in", "", [](CLI::App& app) -> Command::Action {
+  const auto name = std::make_shared<std::string>();
+  app.add_option("--name", *name, "Its lock's, which ends with the host's")->required();
+  const auto path = add_directory_option(app);
+  return [=] { return stand_in(study::StudyDirectory(*path), *name); };
+});
+
+}  // namespace
+}  // namespace quorra::cli
