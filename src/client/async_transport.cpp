@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "client/attach_config.h"
 #include "client/failure.h"
 #include "client/fork_gate.h"
 #include "client/outbox.h"
@@ -56,8 +57,10 @@ struct AsyncTransport::Links {
 AsyncTransport::AsyncTransport(const study::StudyDirectory& directory)
     : io_thread_(IoThread::acquire()),
       links_(std::make_unique<Links>(io_thread_->loop(), directory)) {
-  post([this] {
-    links_->network.emplace(links_->loop, links_->credentials);
+  post([this, chosen = choose_relays()] {
+    links_->network.emplace(links_->loop, links_->credentials)
+        .call_through(
+            [chosen, study = links_->contacts] { return chosen ? *chosen : study.relays(); });
     links_->trouble_ticker.emplace(links_->loop, 500ms, [this] { look_for_trouble(); });
   });
 }

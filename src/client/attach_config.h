@@ -2,7 +2,7 @@
 
 #include <quorra/quorra.h>
 
-#include "platform/env/loop.h"
+#include "platform/env/network.h"
 #include "protocol/ledger/entry.h"
 #include "study/directory/directory.h"
 
@@ -34,6 +34,8 @@ quorra_options complete_options(const quorra_options* options);
 // These throw UserError.
 RunId choose_run(const quorra_options& options);
 std::string choose_dir(const quorra_options& options);
+// What $QUORRA_RELAY puts in place of the study's relays, if it is set. Each rank reads its own.
+std::optional<std::vector<Address>> choose_relays();
 AttachConfig make_attach_config(const quorra_options& options,
                                 const study::StudyDirectory& directory, RunId run, int ranks);
 

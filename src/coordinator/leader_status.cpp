@@ -156,7 +156,8 @@ std::string Leader::missing_link() const {
   if (const auto ranks = reach_.out_of_reach(); !ranks.empty()) {
     return fmt::format(
         "solvers to reach {}, before more runs are acknowledged. The other servers can. Mend the "
-        "route or firewall between the solvers' machines and there, or drain that host",
+        "route or firewall between the solvers' machines and there, set server.relay_port, or "
+        "drain that host",
         describe_ranks(ledger, ranks));
   }
   if (election_.unreadable_ranks().has_lasted(context_.now())) {

@@ -154,6 +154,7 @@ void Supervisor::follow_roster() {
   restarter_.disown_all_but(to_run_);
   changes_followed_ = roster_.map().changes();
   gossip_.call(host_, kHostsToldOfNews);
+  log_failure([&] { relay_.follow(roster_, server_, host_, wanted_nodes); });
   list_coordinators(roster_, wanted_nodes);
   follow_hosts_that_were_alone();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/roster/gossip.h"
+#include "cluster/supervisor/host_relay.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/process.h"
 #include "study/directory/contacts.h"
@@ -48,6 +49,7 @@ class Supervisor {
   Roster roster_;
   Restarter restarter_;
   RosterGossip gossip_;
+  HostRelay relay_;
   uint64_t changes_followed_ = 0;
   uint64_t up_by_ = 0;                 // the version of the last order to stay up
   std::set<std::string> hosts_noted_;  // see whereabouts.h

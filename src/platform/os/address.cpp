@@ -68,6 +68,19 @@ HostPort HostPort::parse(const std::string& text) {
   throw NetworkError(fmt::format("\"{}\" is not an address of the form host:port", text));
 }
 
+std::optional<HostPort> HostPort::to_dial(const std::string& text) try {
+  const HostPort address = parse(text);
+  const auto may_be_in_host = [](unsigned char letter) {
+    return std::isalnum(letter) || std::string_view("-._:%").find(letter) != std::string_view::npos;
+  };
+  const bool is_usable = address.port != 0 && !address.host.empty() && address.text() == text &&
+                         std::ranges::all_of(address.host, may_be_in_host) &&
+                         (address.host.find(':') == std::string::npos || address.is_numeric());
+  return is_usable ? std::optional(address) : std::nullopt;
+} catch (const NetworkError&) {
+  return std::nullopt;
+}
+
 std::string HostPort::text() const {
   const bool v6 = host.find(':') != std::string::npos;
   return (v6 ? "[" + host + "]" : host) + ":" + std::to_string(port);

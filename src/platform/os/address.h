@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ class NetworkError : public std::runtime_error {
 struct HostPort {
   // From "host:port" or "[host]:port". Throws NetworkError.
   static HostPort parse(const std::string& text);
+  // Likewise, for what a user has written. Nothing unless it could be dialled.
+  static std::optional<HostPort> to_dial(const std::string& text);
   std::string text() const;
   bool is_numeric() const;
 

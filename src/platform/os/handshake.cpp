@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "platform/os/os_network.h"
+#include "platform/os/socket.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -37,6 +38,19 @@ void Handshake::filled(size_t count) {
   received_ += count;
   if (received_ == sizeof(Hello)) on_hello();
   if (received_ == sizeof(Greeting)) on_proof();
+}
+
+bool Handshake::advance(Stream& stream) try {
+  while (!gap().empty()) {
+    stream.write_at_once(take_output());
+    const size_t count = stream.read_into(gap());
+    if (count == 0) return false;
+    filled(count);
+  }
+  return true;
+} catch (const HandshakeError& error) {
+  stream.write_at_once(take_output());
+  throw NetworkError(error.what());
 }
 
 bool Handshake::peer_is_node() const { return theirs_.hello.is_node == 1; }

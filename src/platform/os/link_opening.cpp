@@ -34,10 +34,6 @@ Task LinkOpening::task(Step step) {
   });
 }
 
-void LinkOpening::say(ByteView bytes) {
-  if (socket_.write_from(bytes) < bytes.size()) throw NetworkError("no room in a new socket");
-}
-
 // Whatever the handshake has yet to say goes in the same packet.
 void LinkOpening::say(Note note, ByteView body) {
   QUORRA_CHECK(body.size() <= UINT16_MAX);
@@ -45,21 +41,11 @@ void LinkOpening::say(Note note, ByteView body) {
   Encoder(bytes).put(note);
   Encoder(bytes).put(static_cast<uint16_t>(body.size()));
   bytes.insert(bytes.end(), body.begin(), body.end());
-  say(bytes);
+  socket_.write_at_once(bytes);
 }
 
 void LinkOpening::greet() {
-  try {
-    while (!handshake_.gap().empty()) {
-      say(handshake_.take_output());
-      const size_t count = socket_.read_into(handshake_.gap());
-      if (count == 0) return socket_.when_readable(task(&LinkOpening::greet));
-      handshake_.filled(count);
-    }
-  } catch (const HandshakeError& error) {
-    say(handshake_.take_output());
-    throw NetworkError(error.what());
-  }
+  if (!handshake_.advance(socket_)) return socket_.when_readable(task(&LinkOpening::greet));
   last_heard_ = loop_.now();
   handlers_.on_proved();
   if (!is_dialer()) return read_note();
@@ -72,7 +58,7 @@ void LinkOpening::await_first_exchange() {
     *end_.first_exchange = first_exchange_ = std::make_shared<FirstExchange>();
     return offer();
   }
-  say(handshake_.take_output());
+  socket_.write_at_once(handshake_.take_output());
   awaits_first_exchange_ = owes_answer_ = true;
   first->waiting.emplace_back(
       lifetime_.guard([this] { loop_.after({}, task(&LinkOpening::stop_awaiting)); }));
@@ -129,7 +115,7 @@ void LinkOpening::hear_as_listener(Note note, ByteView body) {
 
 // A dialer works on its own loop, since a solver should not get more threads.
 void LinkOpening::await_own_turn(ByteView heard) {
-  say(handshake_.take_output());
+  socket_.write_at_once(handshake_.take_output());
   heard_.assign(heard.begin(), heard.end());
   owes_answer_ = true;
   loop_.when_free(task(&LinkOpening::advance_as_dialer), /*goes_first=*/work_ != nullptr);

@@ -59,6 +59,7 @@ struct FirstExchange {
 // What a process brings to each of its links.
 struct LinkEnd {
   LinkKey key;
+  Socket::Dial dial;
   std::shared_ptr<ResumptionKeys> resumption = std::make_shared<ResumptionKeys>();
   std::shared_ptr<std::weak_ptr<FirstExchange>> first_exchange =
       std::make_shared<std::weak_ptr<FirstExchange>>();
@@ -102,7 +103,6 @@ class LinkOpening {
   bool is_dialer() const { return exchanges_ == nullptr; }
   // A task that takes `step` if the opening is still there, and reports any failure.
   Task task(Step step);
-  void say(ByteView bytes);
   void say(Note note, ByteView body = {});
   void greet();
   void await_first_exchange();

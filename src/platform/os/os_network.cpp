@@ -3,6 +3,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/listener.h"
+#include "platform/os/relay_dialer.h"
 #include "platform/os/tcp_link.h"
 
 namespace quorra::inline platform {
@@ -23,7 +24,8 @@ struct OsNetwork::Parts {
 };
 
 OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials)
-    : parts_(new Parts{loop, {LinkKey(credentials)}}) {}
+    : parts_(new Parts{loop,
+                       {LinkKey(credentials), std::bind_front(&Socket::dial, std::ref(loop))}}) {}
 
 OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials, const std::string& bind_address,
                      const std::string& host)
@@ -45,6 +47,12 @@ OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials, const std::st
 OsNetwork::~OsNetwork() = default;
 
 const std::string& OsNetwork::address() const { return parts_->address; }
+
+void OsNetwork::call_through(std::function<std::vector<Address>()> relays) {
+  parts_->end.dial = std::bind_front(
+      &RelayDialer::dial,
+      std::make_shared<RelayDialer>(parts_->loop, parts_->end.key, std::move(relays)));
+}
 
 std::unique_ptr<Link> OsNetwork::connect(const std::string& address) {
   return std::make_unique<TcpLink>(parts_->loop, parts_->end, address);

@@ -31,6 +31,9 @@ class OsNetwork final : public Network {
   // The host as it was given, with the real port. Callers must dial exactly this.
   const std::string& address() const;
 
+  // Later links go by way of the relays that this lists, whenever it lists any (relay_dialer.h).
+  void call_through(std::function<std::vector<Address>()> relays);
+
   std::unique_ptr<Link> connect(const std::string& address) override;
   void listen(Acceptor accept) override;
   Duration backlog() const override;

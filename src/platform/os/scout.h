@@ -8,11 +8,11 @@
 namespace quorra::inline platform {
 
 // A call that says nothing, and on which the listener hangs up when its turn comes. Calls are taken
-// in order, so an earlier one that is unanswered even then is in no line: some relay has swallowed
+// in order, so an earlier one that is unanswered even then is in no line: some proxy has swallowed
 // it (journal/crowds.md).
 class Scout {
  public:
-  Scout(OsLoop& loop, const std::string& address);
+  Scout(OsLoop& loop, const Socket::Dial& dial, const std::string& address);
 
   Time sent_at() const { return sent_at_; }
   std::optional<Time> served_at() const { return served_at_; }

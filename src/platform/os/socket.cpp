@@ -94,6 +94,10 @@ size_t Stream::write_from(ByteView bytes) {
   return bytes.empty() ? 0 : write({&part, 1});
 }
 
+void Stream::write_at_once(ByteView bytes) {
+  if (write_from(bytes) < bytes.size()) throw NetworkError("no room in a new socket");
+}
+
 std::shared_ptr<void> Socket::dial(OsLoop& loop, const std::string& address, Dialed done) {
   return std::make_shared<Dialer>(loop, address, std::move(done));
 }
@@ -126,6 +130,27 @@ size_t Socket::read(std::span<const iovec> parts) {
 size_t Socket::write(std::span<const iovec> parts) {
   const msghdr message = message_of(parts);
   return bytes_moved(sendmsg(number_, &message, MSG_NOSIGNAL));
+}
+
+std::optional<size_t> Socket::peek(MutableBytes room) {
+  const ssize_t result = recv(number_, room.data(), room.size(), MSG_PEEK);
+  return result == 0 ? std::nullopt : std::optional(bytes_moved(result));
+}
+
+void Socket::skip(size_t bytes) {
+  if (bytes > 0 && bytes_moved(recv(number_, nullptr, bytes, MSG_TRUNC)) != bytes)
+    throw NetworkError("bytes that had arrived are gone");
+}
+
+void Socket::end_writing() { shutdown(number_, SHUT_WR); }
+
+void Socket::reset_on_closing() {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(number_, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+void Socket::limit_unsent(size_t bytes) {
+  set_option(number_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
 
 void Socket::set_patience(Duration patience) {

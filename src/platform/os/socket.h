@@ -5,6 +5,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "platform/base/bytes.h"
 #include "platform/os/address.h"
@@ -24,6 +25,8 @@ class Stream {
 
   size_t read_into(MutableBytes bytes);
   size_t write_from(ByteView bytes);
+  // For the few bytes with which a connection opens, for which there is always room.
+  void write_at_once(ByteView bytes);
 };
 
 // A connected TCP socket, with TCP_NODELAY and keepalive. It never raises SIGPIPE.
@@ -31,6 +34,8 @@ class Socket final : public Stream {
  public:
   // Gets a socket, or else null and the reason.
   using Dialed = std::function<void(std::unique_ptr<Socket>, const std::string& problem)>;
+  // What dial() does, by any way.
+  using Dial = std::function<std::shared_ptr<void>(const std::string& address, Dialed done)>;
 
   // Tries each of the address's endpoints in turn. Dropping the handle cancels it.
   [[nodiscard]] static std::shared_ptr<void> dial(OsLoop& loop, const std::string& address,
@@ -40,6 +45,17 @@ class Socket final : public Stream {
 
   size_t read(std::span<const iovec> parts) override;
   size_t write(std::span<const iovec> parts) override;
+
+  // Reads bytes, but leaves them to be read again or skipped. Nothing if the peer has ended its
+  // side.
+  std::optional<size_t> peek(MutableBytes room);
+  void skip(size_t bytes);
+  // The peer then reads an end, and can still write.
+  void end_writing();
+  // The peer will then see an error, and not an end.
+  void reset_on_closing();
+  // write() takes no more while about so many bytes have yet to be sent.
+  void limit_unsent(size_t bytes);
 
   // Each calls `ready` once, unless the socket is destroyed first. An error counts as ready.
   void when_readable(Task ready) { wait(Waitable::wait_read, std::move(ready)); }

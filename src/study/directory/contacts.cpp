@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <sstream>
 
 #include "platform/base/errors.h"
@@ -14,6 +15,7 @@ namespace quorra::study {
 namespace {
 
 constexpr char kLearnt[] = "learnt";
+constexpr char kRelays[] = "relays";
 
 }  // namespace
 
@@ -48,12 +50,24 @@ void FileContacts::learn(const std::vector<Address>& coordinators) {
 
 void FileContacts::announce(const std::string& name, const Address& address,
                             const std::string& url) {
-  const std::string line = fmt::format("{} {}\n", address, url);
+  write(name, fmt::format("{} {}\n", address, url));
+}
+
+void FileContacts::write(const std::string& name, const std::string& lines) {
   try {
-    if (try_read_file(folder_ / name) != line) replace_file(folder_ / name, line);
+    if (try_read_file(folder_ / name) != lines) replace_file(folder_ / name, lines);
   } catch (const FileError& error) {
-    if (!lacks_room(error.code()) || !overwrite_file(folder_ / name, line)) throw;
+    if (!lacks_room(error.code()) || !overwrite_file(folder_ / name, lines)) throw;
   }
+}
+
+std::vector<Address> FileContacts::relays() const {
+  std::istringstream lines(try_read_file(folder_ / kRelays).value_or(""));
+  return {std::istream_iterator<Address>(lines), {}};
+}
+
+void FileContacts::announce_relays(const std::vector<Address>& relays) {
+  relays.empty() ? withdraw(kRelays) : write(kRelays, fmt::format("{}\n", fmt::join(relays, "\n")));
 }
 
 void FileContacts::withdraw(const std::string& name) {
@@ -78,6 +92,7 @@ std::vector<FileContacts::Contact> FileContacts::read() const {
     }
   };
   std::map<std::string, std::string> files = try_read_folder(folder_);
+  files.erase(kRelays);
   add(files[kLearnt]);
   for (const auto& [name, contents] : files) add(contents);
   return contacts;

@@ -25,12 +25,18 @@ class FileContacts : public Contacts {
   void announce(const std::string& name, const Address& address, const std::string& url);
   void withdraw(const std::string& name);
 
+  // Where solvers call in place of any server, if anywhere. Supervisors write that to `relays`.
+  std::vector<Address> relays() const;
+  // Throws UserError.
+  void announce_relays(const std::vector<Address>& relays);
+
  private:
   struct Contact {
     Address address;
     std::string url;
   };
   std::vector<Contact> read() const;
+  void write(const std::string& name, const std::string& lines);
 
   std::filesystem::path folder_;
 };

@@ -48,6 +48,20 @@ TEST(StudyFile, RankTimeoutIsNeverShorterThanAHealthyRanksSilence) {
   EXPECT_EQ(Text{.server = "rank_timeout = 2.5"}.parse().server.rank_timeout, 2500ms);
 }
 
+TEST(StudyFile, ARelayListensOnThePortThatSolversCallUnlessTheFileSaysAnother) {
+  const ServerSpec same =
+      Text{.server = "relay_address = ['a.org:7000', '[::1]:7000']"}.parse().server;
+  EXPECT_EQ(same.relay_port, 7000);
+  EXPECT_THAT(same.relay_addresses, ElementsAre("a.org:7000", "[::1]:7000"));
+  EXPECT_EQ(Text{.server = "relay_address = 'a:443'\nrelay_port = 7443"}.parse().server.relay_port,
+            7443);
+  for (const std::string unclear : {"'a:443'", "['a:7000', 'b:7001']"})
+    EXPECT_THAT(Text{.server = "relay_address = " + unclear}, IsRefusedWith("server.relay_port"));
+  for (const std::string bad : {"", "a", ":7000", "a:0", "a:70000", "a b:7000", "tcp://a:7000",
+                                "::1:7000", "a:7000,b:7000"})
+    EXPECT_THAT(Text{.server = "relay_address = '" + bad + "'"}, IsRefusedWith("no host and port"));
+}
+
 TEST(StudyFile, RunsThatWereGivenEmptyRowsOrUnitsKeepTheirRows) {
   const ScratchDirectory scratch;
   const std::filesystem::path file = scratch.path / "dam.toml", stored = scratch.path / "study";

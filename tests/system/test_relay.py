@@ -1,0 +1,79 @@
+"""Solvers that can reach only one address and port take part through a relay."""
+
+import shutil
+import socket
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import quorra
+from support.cluster import Cluster, MakeCluster, private_network, wait_until
+from support.solvers import attempts_at
+
+CELLS, STEPS, PORT = 50_000, 2, 7000
+STUDY = {"cells": CELLS, "steps": STEPS}
+
+
+def send(run: quorra.Run, step: int) -> None:
+    run.send("depth", step, np.arange(CELLS) + step)
+
+
+def ports_called_on(network: str) -> list[int]:
+    ends = [each.raddr for each in psutil.Process().connections() if each.raddr]
+    return [end.port for end in ends if end.ip.startswith(network)]
+
+
+def assert_counted_at_once(cluster: Cluster) -> None:
+    assert len(attempts_at(cluster, 0)) == 1
+    highest = quorra.open(cluster.dir)["depth_max"].values
+    np.testing.assert_array_equal(highest, [np.arange(CELLS) + step for step in range(STEPS)])
+
+
+def test_a_run_calls_only_the_relays_and_outlives_them(make_cluster: MakeCluster) -> None:
+    network = private_network()
+    hosts = [f"{network}1", f"{network}2"]
+    cluster = make_cluster(STUDY | {"server": {"relay_port": PORT}})
+    cluster.up("--host", hosts[0], "--ranks", "1", "--no-wait")
+    cluster.quorra("server", "--host", hosts[1], "--ranks", "1")
+    with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=0) as run:
+        send(run, 0)
+        wait_until(lambda: len(ports_called_on(network)) >= 3, "links to the leader and both ranks")
+        assert set(ports_called_on(network)) == {PORT}
+        cluster.kill(f"supervisor-{hosts[1]}")
+        with cluster.paused(f"supervisor-{hosts[0]}"):
+            send(run, 1)
+            run.finish()
+    assert_counted_at_once(cluster)
+
+
+def test_a_relay_is_added_to_a_running_study_and_called_from_a_copy_of_its_directory(
+    make_cluster: MakeCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    network = private_network()
+    host, listed = f"{network}1", "coordinators/relays"
+    cluster = make_cluster(STUDY | {"server": {"host": host}}).up()
+    cluster.revise({"server": {"relay_address": f"{host}:{PORT}"}})
+    with socket.create_server((host, PORT)):
+        cluster.up()
+        log = cluster.dir / "logs" / f"supervisor-{host}.log"
+        wait_until(lambda: "relay" in log.read_text(), "a complaint that the port is taken")
+    wait_until((cluster.dir / listed).exists, "the list of relays")
+    far = tmp_path / "far"
+    shutil.copytree(cluster.dir / "coordinators", far / "coordinators")
+    for name in "secret", "identity", "definition":
+        shutil.copy(cluster.dir / name, far)
+    with quorra.attach(np.arange(CELLS), dir=far, run=0) as run:
+        assert set(ports_called_on(network)) == {PORT}
+        for step in range(STEPS):
+            send(run, step)
+    assert_counted_at_once(cluster)
+
+    monkeypatch.setenv("QUORRA_RELAY", "none")
+    with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=1) as run:
+        assert PORT not in ports_called_on(network)
+        run.abandon("it has shown what it calls")
+    monkeypatch.setenv("QUORRA_RELAY", host)
+    with pytest.raises(quorra.BadInput, match="QUORRA_RELAY"):
+        quorra.attach(np.arange(CELLS), dir=cluster.dir, run=2)
