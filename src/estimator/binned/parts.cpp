@@ -5,19 +5,53 @@
 namespace quorra::estimator::binned {
 namespace {
 
-void check_blocks(const StripCodes& codes, uint32_t blocks) {
-  size_t at = 0;
-  uint32_t heads = 0;
-  // A head that is unknown has no size, so the walk stays on it, short of the end.
-  for (; blocks > 0 && at < codes.blocks.size(); --blocks) {
-    const auto head = std::to_integer<uint32_t>(codes.blocks[at]);
-    heads |= head;
-    at += kBlockShapes[head].bytes;
+// Walks the blocks of a few strips side by side, since each head must be read before the next can
+// be found.
+class BlockChecker {
+ public:
+  // Either may throw CorruptData about any strip that has been added.
+  void add(const StripCodes& codes, uint32_t blocks) {
+    if (codes.blocks.empty()) refuse();
+    if (blocks != blocks_ || count_ == kAtOnce) finish();
+    blocks_ = blocks;
+    walks_[count_++] = {codes.blocks.data(), &codes.blocks.back(),
+                        codes.has_changes ? 0 : kChanges};
   }
-  if (blocks > 0 || at != codes.blocks.size()) throw CorruptData("a strip's blocks do not fit it");
-  if (heads & kChanges && !codes.has_changes)
-    throw CorruptData("a strip that should stand alone has changes");
-}
+
+  void finish() {
+    if (count_ == 0) return;
+    std::fill(walks_.data() + count_, walks_.data() + kAtOnce, walks_[0]);
+    count_ = 0;
+    std::array<Walk, kAtOnce> walks = walks_;
+    uint32_t forbidden = 0;
+    for (uint32_t block = 0; block < blocks_; ++block) {
+#pragma GCC unroll 4
+      for (Walk& walk : walks) {
+        if (walk.at > walk.last) refuse();
+        const auto head = std::to_integer<uint32_t>(*walk.at);
+        forbidden |= head & walk.forbidden;
+        // A head that is unknown has no size, so the walk stays on it, short of the end.
+        walk.at += kBlockShapes[head].bytes;
+      }
+    }
+    if (std::ranges::any_of(walks, [](const Walk& walk) { return walk.at != walk.last + 1; }))
+      refuse();
+    if (forbidden) throw CorruptData("a strip that should stand alone has changes");
+  }
+
+ private:
+  static constexpr size_t kAtOnce = 4;
+  struct Walk {
+    const std::byte *at, *last;
+    uint32_t forbidden;  // bits of a head
+  };
+
+  [[noreturn]] static void refuse() { throw CorruptData("a strip's blocks do not fit it"); }
+
+  std::array<Walk, kAtOnce> walks_{};
+  size_t count_ = 0;
+  uint32_t blocks_ = 0;  // of each
+};
 
 template <class Real>
 class Codec final : public PartCodec {
@@ -41,15 +75,17 @@ class Codec final : public PartCodec {
   void check(const Slab& slab, ByteView part) const override {
     if (part.empty()) return;
     const std::vector<uint32_t> kept = kept_.in(slab);
+    BlockChecker blocks;
     for_each_strip(part, [&](uint64_t strip, ByteView bytes) {
       if (strip >= strips_in(slab.cells)) throw CorruptData("a part has a strip beyond its shard");
       const auto first = static_cast<uint32_t>(strip * kStripCells);
       const uint32_t cells = std::min(slab.cells - first, kStripCells);
       const size_t own_kept =
           std::ranges::lower_bound(kept, first + cells) - std::ranges::lower_bound(kept, first);
-      check_blocks(StripCodes(bytes, cells, slab.step % kChainSteps, own_kept, precision_),
-                   blocks_in(cells));
+      blocks.add(StripCodes(bytes, cells, slab.step % kChainSteps, own_kept, precision_),
+                 blocks_in(cells));
     });
+    blocks.finish();
   }
 
  private:

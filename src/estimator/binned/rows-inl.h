@@ -113,20 +113,24 @@ class Rows {
           store_codes(dry_codes(), row->data());
       }
       for (; step < end_step; ++step) {
-        if (run + kRunsAhead < runs) prefetch(later_.cursors[run + kRunsAhead][step].at);
         const uint8_t *at = cursors[step].at, *const end_of_codes = cursors[step].end;
         for (ByLane<int32_t>* row = first; row != end; row += pitch) {
           if (!get_block(at, end_of_codes, row->data())) refuse_blocks(run);
         }
-        cursors[step].at = at;
+        const size_t bytes = at - std::exchange(cursors[step].at, at);
+        if (run + kRunsAhead < runs) prefetch(later_.cursors[run + kRunsAhead][step].at, bytes);
       }
     }
   }
 
-  // There are more streams than the processor follows by itself.
-  static constexpr size_t kRunsAhead = 3;
-  static HWY_INLINE void prefetch(const uint8_t* codes) {
-    for (size_t line = 0; codes && line < 3; ++line) __builtin_prefetch(codes + line * kCacheLine);
+  // There are more streams than the processor follows by itself. A run's blocks are taken to be
+  // about as long as another's, and each is loaded with the line that follows it.
+  static constexpr size_t kRunsAhead = 4;
+  static HWY_INLINE void prefetch(const uint8_t* codes, size_t bytes) {
+    if (!codes) return;
+    for (size_t line = 0; line < 4; ++line) __builtin_prefetch(codes + line * kCacheLine);
+    for (size_t at = 4 * kCacheLine; at < bytes + 2 * kCacheLine; at += kCacheLine)
+      __builtin_prefetch(codes + at);
   }
 
   HWY_NOINLINE void survey(const ByLane<int32_t>* rows) {
