@@ -16,7 +16,7 @@ constexpr uint32_t kRunsDue = 32;
 // finish in large batches, and their staging costs little (journal/rank-memory.md). But
 // `coded_share` of a run is only copied to its record, and a batch of that saves just some syncs.
 constexpr uint64_t staging_that_pays(uint64_t bytes_per_run, uint64_t state, double coded_share) {
-  constexpr double kLeastOfValues = 512 << 20, kLeastOfCodes = 48 << 20;
+  constexpr double kLeastOfValues = 512 << 20, kLeastOfCodes = 32 << 20;
   return std::max(
       std::clamp(state / 3, kFewestRunsStaged * bytes_per_run, kMostRunsStaged * bytes_per_run),
       uint64_t(kLeastOfValues + coded_share * (kLeastOfCodes - kLeastOfValues)));

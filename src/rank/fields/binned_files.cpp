@@ -14,7 +14,7 @@ constexpr uint32_t kWindowOfIds = 0, kWindowOfFirstStrip = 1;
 
 // Each batch takes a read of every record, and each of those should be worth the disk's while.
 uint64_t batch_bytes(size_t records) {
-  return std::clamp<uint64_t>(records * (384 << 10), 4 << 20, 32 << 20);
+  return std::clamp<uint64_t>(records * (256 << 10), 4 << 20, 80 << 20);
 }
 
 // For work on contents that have passed their checksum, so that reading them again would not help.

@@ -33,9 +33,23 @@ TEST_F(SlowCounts, LogsGrowMeanwhileButNotWithoutEnd) {
 
 TEST_F(SlowCounts, SeveralShardsAreCountedAtOnce) {
   slow_down(100s);
-  study.complete_runs(0, 50);
+  study.complete_runs(0, 56);
   study.world.run_for(150s);
   for (const auto& rank : study.status().ranks) EXPECT_EQ(rank.stats.checkpoints, 2);
+}
+
+TEST_F(SlowCounts, LogsAreCountedOnceTheStudyIsIdleUnlessTheyAreShort) {
+  const auto checkpoints = [&] { return study.status().ranks[0].stats.checkpoints; };
+  study.complete_runs(0, 10);
+  const Snapshot before = study.query();
+  study.world.run_for(5s);
+  EXPECT_EQ(checkpoints(), 0);
+  study.world.run_for(15s);
+  EXPECT_EQ(checkpoints(), 8);
+  EXPECT_EQ(study.query().maps, before.maps);
+  study.complete_runs(10, 11);
+  study.world.run_for(20s);
+  EXPECT_EQ(checkpoints(), 8);
 }
 
 TEST(LateShard, TakesManySmallRunsInAnEpochThoughItHasRoomForOneOfTheWorstSize) {
