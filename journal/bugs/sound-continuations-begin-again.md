@@ -18,6 +18,8 @@
   passes for a checkpoint that is kept elsewhere. A run then counted with a peak of 1 for 9. See `test_a_log_in_the_restart_folder_does_not_excuse_a_gap`.
 - A solver's only send is later than an earlier attempt's by more than round-off, and that attempt had given no end, or one before the last step. So is that of a job which sends once and has not resumed.
 
-After a restore, long runs begin at step 0, since a save and its folder's name have the timeline. We let the library accept an earlier timeline's save, which was not enough, and took it out again.
-The folder would have to keep its name too. But a linked `runs` is not set back by a restore, so a fed run could go on from what was computed under the very edit that the restore undid.
-A fix must know which folders are the backup's own. See `test_a_restored_study_continues_its_long_runs_from_the_backup`.
+**After a restore,** long runs began at step 0, since a save and its folder's name have the timeline. Letting the library accept any earlier timeline's save was not enough, and was not safe:
+a linked `runs` is not set back by a restore, so a fed run could go on from what was computed under the very edit that the restore undid.
+Now each stop notes a digest of the names, sizes and times of the files in each restart folder. A restore from that stop lets a run keep its earlier timeline only if the digest still matches.
+That also covers a backup that was copied over the study, and one made of hard links whose checkpoint was written in place. Hashing the contents would have cost each stop a reading of every checkpoint.
+See `test_a_restored_study_continues_its_long_runs_from_the_backup` and `test_a_long_run_that_went_further_behind_a_link_begins_again`.

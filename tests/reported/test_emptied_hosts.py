@@ -135,6 +135,17 @@ def boot_that_was_cut_short(site: Site) -> bool:
     return check_goes_on(site, hosts, before)
 
 
+def all_but_the_folder_of_nodes(site: Site) -> bool:
+    hosts = two(site)[::-1]
+    before, emptied = lose_the_disk_of_the_run(site, hosts), hosts[0]
+    emptied.boot()
+    sh("rm", "-rf", emptied.dir / "roster", emptied.dir / "spare/roster")
+    (emptied.dir / "nodes" / "etcd-of-before").mkdir(parents=True)
+    emptied.boot()
+    site.start(emptied, "run", emptied.file, *emptied.options)
+    return check_goes_on(site, hosts, before)
+
+
 @pytest.mark.parametrize(
     "scenario",
     [
@@ -145,6 +156,7 @@ def boot_that_was_cut_short(site: Site) -> bool:
         run_that_names_no_host,
         server_without_the_invitation,
         boot_that_was_cut_short,
+        all_but_the_folder_of_nodes,
     ],
 )
 def test_the_study_resumes_with_its_own_nodes(scenario: Any, tmp_path: Path) -> None:

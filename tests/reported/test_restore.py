@@ -158,6 +158,21 @@ def test_a_restored_study_continues_its_long_runs_from_the_backup(site):
     assert computed[0] == 4, f"it began again with step {computed[0]}, and said only:\n{said}"
 
 
+def test_a_long_run_that_went_further_behind_a_link_begins_again(site):
+    notes = describe_long_runs(site, 1)
+    for step in (1, 2):
+        job = site.spawn(site.line("run", site.file))
+        assert eventually(lambda: list(notes.glob(f"0-*-{step}")), 40)
+        job.send_signal(signal.SIGINT)
+        job.wait(60)
+        if step == 1:
+            shell("mv D/runs runs && ln -s $PWD/runs D/runs && cp -a D backup", site.home)
+    shell("rm -r D notes/* && cp -a backup D && touch hurry", site.home)
+    assert "1 of the runs that were under way will begin again" in site.quorra("restore").stderr
+    site.quorra("run", site.file)
+    assert list(notes.glob("0-*-1"))
+
+
 # It writes two steps in each job, and asks to be continued until it has written eight.
 FED_RUN = """
 import os, pathlib, sys, time, h5py, numpy as np

@@ -124,8 +124,7 @@ void drop_files_that_have_no_readable_copy(const Invitation& invitation, const f
 
 // The start keys are stored last, so a directory that has them has the whole roster.
 bool awaits_its_roster(const study::StudyDirectory& directory) {
-  return cluster::is_first_start(cluster::Roster(directory, cluster::Roster::Changes::kInMemory)) &&
-         !is_there(directory.path() / study::Entry::kNodes);
+  return cluster::is_first_start(cluster::Roster(directory, cluster::Roster::Changes::kInMemory));
 }
 
 void store_first_roster(const study::StudyDirectory& directory,
@@ -191,8 +190,11 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
   drop_files_that_have_no_readable_copy(invitation, path);
   if (!study::read_cache(path)) store_with_measures(directory, {invitation.definition});
   // Now, since this command may start nothing, and the next may come without the invitation.
-  if (awaits_its_roster(directory))
-    store_first_roster(directory, news ? *news : roster_of_a_live_host(invitation, file, path));
+  if (!awaits_its_roster(directory)) return invitation.items;
+  // A host that has run nodes may be the first of all to be started again.
+  if (!news && is_there(path / study::Entry::kNodes))
+    news = call_hosts(invitation, path).value_or(invitation.items);
+  store_first_roster(directory, news ? *news : roster_of_a_live_host(invitation, file, path));
   return invitation.items;
 }
 

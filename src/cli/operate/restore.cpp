@@ -6,6 +6,7 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/node_lock.h"
+#include "launcher/files/unfinished_runs.h"
 #include "launcher/node.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -317,6 +318,22 @@ void take_invitations_roster(const study::StudyDirectory& backup,
   study::FileHighWaterMark::lower(backup);
 }
 
+// Without the note they only begin again.
+void pass_on_long_runs(const study::StudyDirectory& backup, const cluster::Roster& roster,
+                       const std::string& timeline) try {
+  const uint64_t stop = roster.map().version_of(cluster::Roster::kModeKey);
+  if (const size_t lost = launcher::pass_on_unfinished_runs(backup, stop, timeline); lost > 0) {
+    fmt::print(
+        stderr,
+        "warning: {} of the runs that were under way will begin again. Their restart folders "
+        "in {} are not as the backup's stop left them, or were copied without their files' "
+        "times.\n",
+        lost, (backup.path() / study::Entry::kRuns).string());
+  }
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "warning: the runs that were under way will begin again: {}\n", error.what());
+}
+
 study::Lineage new_lineage(const study::StudyDirectory& directory) {
   study::Lineage lineage{study::StudyDirectory::new_secret(), directory.earlier_timelines()};
   lineage.earlier_timelines.push_back(directory.timeline());
@@ -346,6 +363,7 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   }
 
   WriteGuard::check();  // since some of what follows removes files
+  pass_on_long_runs(backup, roster, study::timeline_of(next.secret));
   accept_data(backup, roster, specs, options);
   forget_processes(backup, roster);
   for (const cluster::NodeSpec& spec : specs) {

@@ -10,6 +10,7 @@
 #include "cluster/roster/host_config.h"
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
+#include "launcher/files/unfinished_runs.h"
 #include "launcher/node.h"
 #include "platform/os/files.h"
 #include "platform/os/socket.h"
@@ -145,6 +146,17 @@ void note_told(cluster::Roster& roster, const std::set<std::string>& heard,
 
 }  // namespace
 
+void note_long_runs(const study::StudyDirectory& directory) try {
+  if (directory.is_replaced() || !is_there(directory.path() / study::Entry::kRuns)) return;
+  const study::Study study = study::read_study(directory);
+  if (study.runs.continue_codes.empty() && !study.design.has_built_in("restart_dir")) return;
+  const cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
+  launcher::note_unfinished_runs(directory, roster.map().version_of(cluster::Roster::kModeKey));
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "warning: after a restore from this stop, long runs would begin again: {}\n",
+             error.what());
+}
+
 void stop_launching(const study::StudyDirectory& directory, const cluster::Roster& roster) {
   cluster::stop_processes(roster, {cluster::kLauncherName});
   try {
@@ -195,6 +207,7 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs,
   stop_here(directory);
   study::note_whereabouts(directory.path(), cluster::hosts_serving_apart(roster));
   level_high_water_marks(directory, roster);
+  note_long_runs(directory);
   finish_restore(directory);  // the next is another, and not this one repeated
   for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
        std::this_thread::sleep_for(kPoll)) {

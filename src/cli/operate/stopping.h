@@ -27,6 +27,8 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs = Jobs::k
 bool may_be_running(const study::StudyDirectory& directory, const std::string& host);
 // Stops the nodes that run on this machine; those of one host, if it is named.
 void stop_here(const study::StudyDirectory& directory, const std::string& host = {});
+// For a restore from the stop that has just been made. It throws nothing.
+void note_long_runs(const study::StudyDirectory& directory);
 // Stops the launcher, and ends its jobs.
 void stop_launching(const study::StudyDirectory& directory, const cluster::Roster& roster);
 

@@ -102,6 +102,11 @@ fs::path RestartDirs::open(JobId id, const std::string& model) const {
   return folder;
 }
 
+fs::path RestartDirs::folder_in_use(RunId run) const {
+  const std::string name = record_of(run).folder;
+  return name.empty() ? fs::path() : folder_of(run) / name;
+}
+
 std::optional<std::string> RestartDirs::objection_to_continuing(JobId id) const {
   Record record = record_of(id.run);
   auto& [name, starts] = record;
@@ -150,8 +155,8 @@ void RestartDirs::give_up(RunId run) const try {
 }
 
 void RestartDirs::refuse(RunId run) const {
-  const fs::path folder = folder_of(run) / record_of(run).folder;
-  if (folder.has_filename() && !list_folder(folder).empty())
+  const fs::path folder = folder_in_use(run);
+  if (!folder.empty() && !list_folder(folder).empty())
     replace_file(folder / study::kSavesFolder / study::kRefusedMark, "");
 }
 

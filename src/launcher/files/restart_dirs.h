@@ -17,6 +17,8 @@ class RestartDirs {
 
   // Returns the folder. If the library has refused what it held, that is set aside first.
   std::filesystem::path open(JobId id, const std::string& model) const;
+  // The one that was last opened; empty if none was, or the run has counted.
+  std::filesystem::path folder_in_use(RunId run) const;
   // Why the end of this job is no free continuation; or nothing, if it has got further.
   std::optional<std::string> objection_to_continuing(JobId id) const;
   // Whether the folder holds anything that this job wrote, which later jobs would build on.

@@ -15,6 +15,7 @@
 #include "launcher/files/short_names.h"
 #include "launcher/files/tree.h"
 #include "launcher/files/tripwires.h"
+#include "launcher/files/unfinished_runs.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -182,6 +183,7 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
   own_program();  // before an upgrade can replace it
   if (study_.design.has_built_in("restart_dir") || !study_.runs.continue_codes.empty())
     restarts_.emplace(study_dir_ / study::Entry::kRuns, study_.runs.max_continuations);
+  if (restarts_) inherited_ = inherited_runs(study_dir_, credentials_.study_id);
 }
 
 // Returns the top of the attempt's tree, which is yet to be made.
@@ -268,8 +270,13 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   if (study_.design.has_built_in("slot")) values["slot"] = std::to_string(slot);
   const fs::path home = fs::canonical(reach(study_.home)), top = make_room(id);
   JobSpec spec;
+  std::string approved = files_.approve();  // which begins with the timeline
+  if (const auto earlier = inherited_.find(id.run); earlier != inherited_.end()) {
+    approved.replace(0, earlier->second.size(), earlier->second);
+    spec.environment[study::kSavesTimelineVariable] = earlier->second;
+  }
   const std::string model = spec.environment[study::kModelVariable] =
-      fmt::format("{:016x}", checksum(bytes_of(files_.approve() + describe_parameters(id.run))));
+      fmt::format("{:016x}", checksum(bytes_of(approved + describe_parameters(id.run))));
   std::optional<LastJob> last;
   if (restarts_) {
     last = job_to_continue(id, model);

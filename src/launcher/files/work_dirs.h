@@ -84,6 +84,7 @@ class WorkDirs : public Workspace {
   RoomForCopies room_;
   std::optional<bool> shows_use_;  // whether the times of dead ends will do, without tripwires
   std::optional<RestartDirs> restarts_;
+  std::map<RunId, std::string> inherited_;  // see unfinished_runs.h
   LauncherClock::duration took_to_prepare_ = std::chrono::milliseconds(125);  // a guess at first
   // A job that could not be started is prepared again. Those that have ended are forgotten.
   std::set<std::filesystem::path> prepared_;

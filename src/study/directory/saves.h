@@ -12,6 +12,8 @@ namespace quorra::study {
 constexpr char kRestartDirVariable[] = "QUORRA_RESTART_DIR";
 // Any text that changes with the model or the run's parameters. A save is good only under the same.
 constexpr char kModelVariable[] = "QUORRA_MODEL";
+// For a run that goes on after a restore: the earlier timeline that its saves belong to.
+constexpr char kSavesTimelineVariable[] = "QUORRA_SAVES_TIMELINE";
 
 // In the restart folder: all that Quorra writes there.
 constexpr char kSavesFolder[] = ".quorra-saves";
