@@ -26,7 +26,9 @@ class CoordinatorNode : public Coordinator {
                            [this](protocol::ChannelId channel_id) {
                              if (leader_) leader_->forget(channel_id);
                            }}),
-        election_(loop, store, config_.card, [this] { follow_election_.request(); }) {}
+        election_(loop, store, config_.card, [this] { follow_election_.request(); }) {
+    election_.expect_coordinators(config_.coordinators);
+  }
 
   void read(Reader reader) override { submit({}, std::move(reader)); }
 

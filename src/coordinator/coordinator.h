@@ -35,6 +35,7 @@ struct CoordinatorConfig {
   Duration step_timeout = 1h;  // an attempt that sends nothing for this long is fenced
   // If not empty, the attempts of this owner run on its own machine, and may die with it.
   std::string local_launcher;
+  size_t coordinators = 0;  // that the study should have, if that is known
   size_t descriptor_limit = SIZE_MAX;
   uint64_t ledger_log_bytes = protocol::kUsualLogBytes;
   uint32_t earlier_timelines = 0;  // how many times the study has been restored

@@ -160,13 +160,16 @@ def test_a_restored_study_continues_its_long_runs_from_the_backup(site):
 
 def test_a_long_run_that_went_further_behind_a_link_begins_again(site):
     notes = describe_long_runs(site, 1)
+    site.quorra("up", site.file)
+    site.quorra("down")
+    shell("mkdir -p runs && ln -sT $PWD/runs D/runs", site.home)
     for step in (1, 2):
         job = site.spawn(site.line("run", site.file))
         assert eventually(lambda: list(notes.glob(f"0-*-{step}")), 40)
         job.send_signal(signal.SIGINT)
         job.wait(60)
         if step == 1:
-            shell("mv D/runs runs && ln -s $PWD/runs D/runs && cp -a D backup", site.home)
+            shell("cp -a D backup", site.home)
     shell("rm -r D notes/* && cp -a backup D && touch hurry", site.home)
     assert "1 of the runs that were under way will begin again" in site.quorra("restore").stderr
     site.quorra("run", site.file)

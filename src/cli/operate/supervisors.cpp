@@ -17,6 +17,7 @@ using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
 constexpr auto kPoll = 100ms;
+constexpr auto kUsualStart = 2s;
 constexpr auto kQuietStart = 5s;           // a start that takes longer says what it is waiting for
 constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
 constexpr auto kTimeoutWithFailure = 10s;
@@ -138,7 +139,8 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
   // A single read may be slow, and news of another host is not asked for often.
   const Clock::duration hung_after =
       std::max<Clock::duration>(timeout.value_or(60s), 2 * kBetweenCalls);
-  for (; !stop_requested; std::this_thread::sleep_for(kPoll)) {
+  const auto pause = [&] { return Clock::now() - began < kUsualStart ? kPoll / 4 : kPoll; };
+  for (; !stop_requested; std::this_thread::sleep_for(pause())) {
     keep();
     if (last_not_serving - last_call > kBetweenCalls) {  // their ranks may be recovering
       reader.call_other_hosts();

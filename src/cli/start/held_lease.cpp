@@ -42,13 +42,13 @@ HeldLease::HeldLease(const study::StudyDirectory& directory, const cluster::Host
                      cluster::Commission commission)
     : directory_(directory),
       commission_(std::move(commission)),
-      stands_in_(commission_.command != ProcessId::own().text()) {
+      stands_in_(commission_.command != ProcessId::own().text()),
+      api_(api::api_access(directory_), kTimeToConfirm, is_asked_to_stop) {
   cluster::Roster roster(directory_);
   const cluster::LeaseHolder last = cluster::lease_holder(roster);
   const std::string& host = host_config.host;
   const bool resumes = last.host == host && !last.stands_in && !stands_in_;
-  api::ApiClient api(api::api_access(directory_), kTimeToConfirm, is_asked_to_stop);
-  term_ = api::take_lease(api, {last.term, resumes, stands_in_});
+  term_ = api::take_lease(api_, {last.term, resumes, stands_in_});
   keeper_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
   cluster::post_lease_holder(roster, {term_, host, ProcessId::own().text(), stands_in_});
   if (stands_in_) {
@@ -119,8 +119,7 @@ void HeldLease::check(const cluster::Roster& roster) {
 }
 
 void HeldLease::confirm() try {
-  api::ApiClient api(api::api_access(directory_), kTimeToConfirm, is_asked_to_stop);
-  api::renew_lease(api, term_, /*is_sure=*/true);
+  api::renew_lease(api_, term_, /*is_sure=*/true);
 } catch (const api::Superseded&) {
   is_lost_ = true;
   throw;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "api/client/api_client.h"
 #include "cluster/roster/commission.h"
 
 namespace quorra::cli {
@@ -33,6 +34,7 @@ class HeldLease {
   const study::StudyDirectory directory_;
   const cluster::Commission commission_;
   const bool stands_in_;
+  api::ApiClient api_;
   uint64_t term_ = 0;
   std::atomic<bool> is_lost_ = false;
   std::jthread keeper_;

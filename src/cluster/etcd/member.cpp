@@ -252,10 +252,10 @@ std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool a
           // The member managers make their own checks, and etcd's would delay each change by five
           // seconds.
           "--strict-reconfig-check=false", "--pre-vote",
-          // Each heartbeat costs processor time, but even a sole member waits out an election
-          // timeout before it serves.
-          alone ? "--heartbeat-interval=100" : "--heartbeat-interval=200",
-          alone ? "--election-timeout=500" : "--election-timeout=1000",
+          // Even a sole member waits out an election timeout before it serves, though it has nobody
+          // to lose an election to. Its timer slack keeps so short a heartbeat from costing more.
+          alone ? "--heartbeat-interval=20" : "--heartbeat-interval=200",
+          alone ? "--election-timeout=100" : "--election-timeout=1000",
           // It is etcd's log that makes a write durable, so its database can follow at leisure.
           "--backend-batch-interval=10s", "--auto-compaction-retention=30s",
           fmt::format("--quota-backend-bytes={}", quota()), "--snapshot-count=5000",

@@ -74,6 +74,9 @@ std::string command_line_of(int pid) {
 // The name in its command line, if the process is one of this user's nodes in this very directory.
 std::optional<std::string> node_name_of(int pid, const std::filesystem::path& directory) try {
   constexpr auto kOption = "\0--name\0"sv;
+  const std::string process = fmt::format("/proc/{}", pid);
+  struct stat status;  // first, since a login node has thousands of other users' processes
+  if (::stat(process.c_str(), &status) != 0 || status.st_uid != ::geteuid()) return std::nullopt;
   const std::string words = command_line_of(pid);
   const size_t option = words.rfind(kOption);
   if (option == words.npos || words.find("\0node\0"sv) > option ||
@@ -81,12 +84,7 @@ std::optional<std::string> node_name_of(int pid, const std::filesystem::path& di
     return std::nullopt;
   }
   // In a container, the same path may lead elsewhere.
-  const std::string process = fmt::format("/proc/{}", pid);
-  struct stat status;
-  if (::stat(process.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
-      !is_same_file(process + "/root" + directory.string(), directory)) {
-    return std::nullopt;
-  }
+  if (!is_same_file(process + "/root" + directory.string(), directory)) return std::nullopt;
   const std::string name = &words[option + kOption.size()];
   return name.starts_with(kKeeperPrefix) ? supervisor_name(name.substr(kKeeperPrefix.size()))
                                          : name;

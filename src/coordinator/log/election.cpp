@@ -9,6 +9,7 @@ namespace quorra::coordinator {
 namespace {
 
 constexpr uint32_t kMostDoublings = 5;
+constexpr Duration kEarlyPollPeriod = 40ms;
 constexpr Duration kReluctance = study::kCalmPollPeriod + 1s;
 
 struct Bid {
@@ -281,6 +282,9 @@ void Election::observe(const MetaStore::Result& result) {
   }
   if (leadership_ && holder != leadership_) bid_.clear();
   set_leadership(holder == bid_ ? holder : std::nullopt);
+  if (leadership_ && coordinators_.size() < expected_coordinators_ &&
+      loop_.now() - began_ < study::kLeaseLifetime)
+    early_poll_.request_by(loop_.now() + kEarlyPollPeriod);
   if (lease_ == 0) return;
 
   MetaStore::Transaction next;

@@ -43,6 +43,9 @@ class Election {
   bool has_standby_elsewhere() const;
   // A reluctant coordinator bids only once those of other hosts have had time to.
   void set_reluctant(bool reluctant) { is_reluctant_ = reluctant; }
+  // Just after its process has started, a leader looks often until it has seen so many
+  // coordinators, itself included. A command that starts the study is waiting for that.
+  void expect_coordinators(size_t count) { expected_coordinators_ = count; }
   // That the leader cannot read from ranks that are up. It is kept here, to outlast a term.
   Grievance& unreadable_ranks() { return unreadable_ranks_; }
 
@@ -122,6 +125,8 @@ class Election {
   Time lease_fresh_until_;
   Time abstain_until_;
   bool is_reluctant_ = false;
+  size_t expected_coordinators_ = 0;
+  const Time began_ = loop_.now();
   std::optional<Time> open_since_;  // while the post is there to be bid for
   uint32_t times_made_way_ = 0;
   uint64_t made_way_at_index_ = 0;
@@ -141,6 +146,7 @@ class Election {
   std::optional<NextLease> next_lease_;
   bool polling_ = false;
   bool sought_ = false;
+  Deferred early_poll_{loop_, [this] { poll(); }};
   Ticker lease_ticker_;
   Ticker poll_ticker_;
   Ticker calm_poll_ticker_;

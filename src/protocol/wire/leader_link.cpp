@@ -171,8 +171,9 @@ void LeaderLink::move_on(const std::string& reason) {
   // A call that nobody took has cost nothing.
   const bool was_taken = std::exchange(channel_, nullptr) && calls_.was_greeted(address_);
   resting_ = false;
-  const Duration pause =
-      std::min(study::kLongestLeaderRedialPause, kFirstPause * (1 << std::min(failures_++, 10u)));
+  const Duration longest =
+      loop_.now() < hurries_until_ ? 3 * kFirstPause : study::kLongestLeaderRedialPause;
+  const Duration pause = std::min(longest, kFirstPause * (1 << std::min(failures_++, 10u)));
   const bool follow_at_once = !suggested_.empty() && failures_ == 1;
   const Duration turn = was_taken ? any_up_to(loop_, spread_) : Duration{};
   loop_.after(follow_at_once ? Duration{} : std::max({jittered(loop_, pause), courtesy(), turn}),

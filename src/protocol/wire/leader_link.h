@@ -28,6 +28,8 @@ class LeaderLink {
 
   LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers, Caller caller);
 
+  // For so long from now it dials again almost at once, since the whole study may be starting.
+  void hurry_for(Duration time) { hurries_until_ = loop_.now() + time; }
   // Dropped if there is no channel at the moment. It ends any rest.
   void send(const wire::Message& message);
   // Whether the leader has sent a Rest since the last send(). Its silence is not held against it
@@ -70,6 +72,7 @@ class LeaderLink {
   uint32_t ticks_untaken_ = 0;  // since then, or since a call was last seen to wait its turn
   uint32_t mute_links_ = 0;     // since then: they opened, and had no answer in time
   Time search_may_dial_at_;
+  Time hurries_until_;
   std::vector<Address> learnt_;
   Head seen_;
   uint64_t turn_ = 0;
