@@ -14,6 +14,7 @@ nav:
       - docs/guide/install.md
       - docs/guide/tutorial.md
       - docs/guide/feed.md
+      - docs/guide/choosing-an-error.md
       - docs/guide/cluster.md
       - docs/guide/results.md
       - docs/guide/operations.md

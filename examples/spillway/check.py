@@ -16,7 +16,6 @@ SAMPLED_SERIES = 20_000
 SAMPLED_CELLS = 2000
 ARRIVED_M = 0.5  # as in study.toml
 PLACES = {"reservoir": (30, 0), "chute": (80, 4), "stilling basin": (110, 0), "river": (182, -4)}
-STATED_POINTS = [0.4, 1, 2, 1, 0.4]
 
 
 def misses(maps: xarray.Dataset, field: str, sent: np.ndarray, at: tuple) -> tuple[int, int]:
@@ -27,13 +26,8 @@ def misses(maps: xarray.Dataset, field: str, sent: np.ndarray, at: tuple) -> tup
     estimate, lower, upper = (
         maps[field + end].values[(..., *at)] for end in ("", "_lower", "_upper")
     )
-    # An estimate must lie between the runs that are so many places from the exact one.
-    runs, ordered = len(sent), np.sort(sent.astype("f4"), axis=0)
-    places = np.ceil(percentiles * runs / 100).astype(int) - 1
-    allowed = (np.array(STATED_POINTS) * runs / 100).astype(int)
-    lowest, highest = (ordered[np.clip(places + side * allowed, 0, runs - 1)] for side in (-1, 1))
     inside = (lower <= exact) & (exact <= upper)
-    within = (lowest <= estimate) & (estimate <= highest)
+    within = np.isclose(estimate, exact, rtol=0, atol=maps[field].absolute_error)
     return np.count_nonzero(~inside), np.count_nonzero(~within)
 
 
@@ -97,9 +91,10 @@ def main(path: str) -> int:
         exact_quantiles(arrivals, [50])[0],
     )
     never = np.isinf(median)
+    worst = np.abs(median[~never] - exact[~never]).max()
     print(
-        f"  median arrival time  {median.min():g} to {median[~never].max():g} s, and never in "
-        f"{never.mean():.0%} of the cells; exact in {np.mean(median == exact):.1%}"
+        f"  median arrival time  {median.min():.0f} to {median[~never].max():.0f} s, and never in "
+        f"{never.mean():.0%} of the cells; worst error {worst:.2f} s"
     )
 
     explain_sensitivity(maps)

@@ -200,7 +200,9 @@ def test_the_tutorial_runs(make_cluster):
     assert "4 of 4 runs counted" in cluster.run().stdout
     report = [sys.executable, ROOT / "examples/tutorial/report.py", cluster.dir, cluster.home]
     checks = subprocess.check_output(report, env=cluster.environment, text=True).splitlines()
-    assert len(checks) == 5 and all("worst error 0.000" in line for line in checks)
+    assert len(checks) == 5 and all("in 400 of 400 cells" in line for line in checks)
+    for line in checks:
+        assert float(line.split()[4]) <= (0.01 if line.startswith("peak") else 0.1)
 
 
 def test_the_cluster_guide_plans_the_study_that_it_shows(tmp_path):
