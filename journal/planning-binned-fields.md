@@ -31,3 +31,55 @@ The pacer's 20 ns a value was not measured in a study's first runs. It is half o
 
 A binned field's rank error reaches 99 points where a cell varies by less than the error, and nothing is wrong there. So `/v1/accuracy` gives no ranks for it.
 It compares the sample's estimates with their exact percentiles, in value. The other series cannot add to that, so they are not read.
+
+## Measuring in place of guessing
+
+For the synthetic valley, the upper estimate was 4.7 times the disk that the study took, so nobody could size a machine by it. And an error of 10 µm or of 5 m was accepted without a word.
+The plan's pilot, the status's projection and the advice on errors all need the same thing: how widely each series spreads. So all three use one `FieldSample`.
+
+| Design | Verdict |
+|---|---|
+| Extrapolate the ranks' stored bytes | Before the first compaction there are only logs, which grow in proportion to the runs. Histograms do not. Not built. |
+| Have the ranks count a sample of strips, and report the bytes | That is exact for today's runs and error, but says nothing of 4,000 runs or of another error. It needs a new message too. Not built. |
+| **Read nine percentiles of about 4,000 series through `/v1/maps`** | Built. It is in the field's units, so it serves any error and any pilot's estimator. The servers did not change. |
+
+A run's bytes depend on how smooth it is in space and time, which percentiles cannot show. So they come from the ranks' own count of their records. Each report keeps both in `launcher/samples.json`, since a pilot's servers have usually stopped.
+
+A histogram's bytes follow from the runs between each two percentiles, and the bins between them. The first model let the tails grow as an exponential's do, and allowed for counts 30% above a stretch's mean.
+We compared it with a NumPy model of the packing, for 640 series of 4,000 runs at 1 cm, from a pilot of 32 runs. It was then changed, on these same data.
+
+| Bytes a series | Packed | First model | Half of that growth, and no allowance |
+|---|---|---|---|
+| valley | 173 | 231 | 188 |
+| river | 224 | 257 | 204 |
+| normal | 223 | 264 | 209 |
+| spillway | 57 | 51 | 41 |
+| mostly dry | 123 | 119 | 91 |
+
+A pilot of 32 runs has not seen the cells that only rare floods reach, so it is a quarter too low where most cells are seldom wet. From 256 runs the last two rows were 50 and 113.
+
+### Advice on the error
+
+An error is called too fine if the median wet series has over 1,000 bins from p5 to p95. That is about the sampling error of a median in a million runs.
+It is called too coarse only if nine wet series in ten span at most two bins, because a reservoir or a calm sea is rightly constant. The sample's own bins hide a spread that is smaller than they are, so that remedy can only say "or less".
+
+## How far off a map could be
+
+A pilot's report was a table of 0.00%, although its p95 had no upper limit. The report now begins with both errors in the field's units.
+
+| Design | Verdict |
+|---|---|
+| The random sample that keeps its values, as for a tolerance | In a study of 900 series it had 4, so it cannot say where the worst is. It also knows nothing of weights. |
+| Add the confidence planes to every export, and tally all cells | They are two more reads of every series, for figures that are printed to two digits. |
+| **Read both intervals of up to a million series of each field** | Built. `/v1/maps` already gives them for every kind of field, so there is no case for each estimator. |
+
+"Four times the runs" halves the error only in the limit, and never if a tenth of the runs fail. So the report searches for the count at which the interval's ranks are half as far apart. From 100 runs that is 380 at the median, and 320 at p95.
+
+## Footprints and long series
+
+The plan took every run to wet all that is ever wet, and so refused a national study. `runs.footprint_share` now scales a run's codes, its kept values, and the runs that each histogram has.
+It is one key of the runs, and not of each field, because the field that has `outside` is often not kept. Without it the plan guesses 1% and says so: like `expected_range`, it changes no answer.
+
+For 16 cells and 100,000 steps, the plan charged each step the 23 kB of bookkeeping that has belonged to a bundle since [steps were bundled](many-steps.md). It also halved the state between two ranks, although there is only one shard.
+With `error = 2` the least memory fell from 4.6 to 2.3 GB, for 496 MB of state, and a rank that counted 250 runs peaked at 0.85 GB. With the default estimator it fell from 3.6 to 1.3 GB, and the peak was 0.77 GB.
+Most of what is left is the allowance for a checkpoint and a reader that each hold on to the only shard while it is replaced. Those runs met neither, but a slow disk could.

@@ -68,6 +68,12 @@ json advice_from_pilot(const study::Study& study) {
   return all;
 }
 
+// Servers know nothing of a pilot, so their budgets and their checks at the start are for this.
+study::Study without_samples(study::Study study) {
+  for (study::FieldSpec& field : study.fields) field.sample.reset();
+  return study;
+}
+
 std::string why_not_here(const study::Study& study, const study::Needs& needs,
                          const study::MemoryPlan& memory) {
   const study::Machine machine = study::this_machine(".");
@@ -118,7 +124,9 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
   const uint32_t senders = layout.senders(solver_ranks);
   const uint32_t at_once = std::min(study.runs.concurrency, study.runs.count);
   const double runs_per_s = at_once / options.run_time_s;
-  const study::MemoryPlan memory(study, layout, study.runs.count);
+  const study::Study as_started = without_samples(study);
+  const study::Needs planned = study::needs_of(as_started, layout);
+  const study::MemoryPlan memory(as_started, layout, study.runs.count);
   const uint32_t primaries = memory.primaries_among(ranks);
   const auto staging = [&](uint32_t among) {
     const double pays = memory.buffered_staging(primaries);
@@ -162,7 +170,8 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"run_bytes", double(layout.run_bytes({0, layout.shards()}))},
       {"run_sent_bytes", needs.run},
       {"shards", layout.shards()},
-      {"rank_state_bytes", needs.state / ranks},
+      {"state_bytes", needs.state},
+      {"rank_state_bytes", needs.state / std::min(ranks, layout.shards())},
       {"rank_histogram_bytes", needs.only_on_disk / ranks},
       {"rank_moments_bytes", needs.moments_state / ranks},
       {"moments_log_bytes_per_run", needs.moments_log},
@@ -170,6 +179,11 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"rank_least_memory_bytes", std::ceil(memory.least(primaries))},
       {"rank_full_speed_memory_bytes",
        std::ceil(memory.for_full_speed(primaries, overflow, threads))},
+      {"rank_usual_memory_bytes",
+       planned.logged_as_sent > 0
+           ? json(std::ceil(memory.usual(primaries, needs.logged_as_sent / planned.logged_as_sent,
+                                         runs_per_s, threads)))
+           : json()},
       {"rank_full_staging_bytes", needs.staging / ranks},
       {"rank_staging_bytes", uint64_t(staging(ranks))},
       {"rank_most_memory_bytes", most_memory(ranks)},
@@ -197,7 +211,7 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"assumptions", assumptions_of(study, layout, of_pilot)},
       {"warnings", advice_from_pilot(study)},
       {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
-      {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
+      {"why_not_on_this_machine", why_not_here(as_started, planned, memory)}};
 }
 
 void print_sampling_error(const study::Study& study, const json& error) {
@@ -243,7 +257,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   fmt::print(
       "{}\n",
       aligned({{"Servers", "each rank", fmt::format("all {}", study.server.ranks)},
-               each_and_all("  estimator state", "rank_state_bytes"),
+               {"  estimator state", size("rank_state_bytes"), size("state_bytes")},
                each_and_all("  least memory", "rank_least_memory_bytes"),
                each_and_all("  staging, to hold every run in flight", "rank_full_staging_bytes"),
                each_and_all(
@@ -258,14 +272,17 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])},
                {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
-  if (plan["rank_histogram_bytes"] > 0) {
-    fmt::print("{}",
-               paragraph(fmt::format(
-                   "Fields with absolute_error have no state in memory. A run is sent as about {}, "
-                   "and the histograms of a rank's own shards take about {} of its disk. Each "
-                   "run's rounded values stay on that disk "
-                   "until they are counted into those, some hundreds of runs at a time.",
-                   size("run_sent_bytes"), size("rank_histogram_bytes"))));
+  if (!plan["rank_usual_memory_bytes"].is_null()) {
+    fmt::print(
+        "{}",
+        paragraph(fmt::format(
+            "Fields with absolute_error have no state in memory. While all goes well, a rank uses "
+            "about {}, and the most memory above is for a backlog. A run is sent as about {}, "
+            "and the histograms of a rank's own shards take about {} of its disk. Each "
+            "run's rounded values stay on that disk "
+            "until they are counted into those, some hundreds of runs at a time.",
+            size("rank_usual_memory_bytes"), size("run_sent_bytes"),
+            size("rank_histogram_bytes"))));
   }
   fmt::print("{}{}", paragraph(plan["assumptions"]), readable_warnings(plan));
   fmt::print(

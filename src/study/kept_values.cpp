@@ -12,6 +12,9 @@ namespace {
 // Beside the values (journal/kept-disk.md).
 constexpr double kShareForPositions = 0.125;
 constexpr double kBytesOfWindow = 24, kBytesOfBlock = 96;
+// Dry windows are not stored. A footprint touches more than it would fill, since its rows are
+// short.
+constexpr double kWindowsOfFootprint = 4;
 
 constexpr double kBytesWorthAWarning = 10e9;
 
@@ -34,7 +37,14 @@ double kept_disk_needed(const Study& study, const Layout& layout) {
   const ShardRange held = {0,
                            std::min(layout.keeping_shards(),
                                     (layout.shards() * study.server.replicas + ranks - 1) / ranks)};
-  const double windows = double(layout.kept_bytes(held)) / sizeof(float) / kWindowSeries;
+  double windows = 0;
+  for (const Field& field : layout.fields) {
+    if (!field.keep_values) continue;
+    const double touched =
+        std::min(kWindowsOfFootprint * footprint_share(study, layout, field), 1.0);
+    windows += touched * double(layout.places[field.place].cells_in(held)) * field.steps *
+               double(value_bytes(field.precision)) / sizeof(float) / kWindowSeries;
+  }
   return study.runs.count * ((1 + kShareForPositions) * wet_bytes(study, layout, held) +
                              kBytesOfWindow * windows + kBytesOfBlock * held.end);
 }

@@ -18,7 +18,7 @@ std::vector<std::string> figures_of(const api::ErrorInValue& error, const api::M
     return study::with_units(study::rounded_up(value, 2), value > 0 ? field.units : "");
   };
   std::string place;
-  if (error.worst > 0 && field.series > 1) {
+  if (size(error.worst) != size(error.typical)) {
     place = fmt::format("cell {}", error.cell);
     if (field.has_steps) place += fmt::format(", step {}", error.step);
   }

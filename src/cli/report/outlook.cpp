@@ -8,7 +8,6 @@
 #include "platform/base/readable.h"
 #include "study/dry_value.h"
 #include "study/field_costs.h"
-#include "study/kept_values.h"
 #include "study/log_limits.h"
 #include "study/sizing/plan.h"
 
@@ -87,17 +86,24 @@ void add_code_bytes(const study::Layout& layout, const json& status, FieldSample
   if (runs < 1) return;
   const study::Study study = outline_of(layout, status, samples);
   const uint32_t counted = status.at("committed");
-  double left =
-      total_of(ranks, "code_bytes") / runs - study::wet_bytes(study, layout, {0, layout.shards()});
-  double rough = 0;
-  for (const study::Field& field : layout.fields) {
+  double left = total_of(ranks, "code_bytes") / runs, rough = 0, series = 0;
+  for (const study::FieldSpec& field : study.fields) {
     const auto costs = study::costs_of(layout, field, &study);
-    rough += costs->logged_as_sent();
-    if (!is_binned(field)) left -= costs->logged(counted) / counted + costs->logged_moments();
+    if (is_binned(field)) {
+      const double copies = field.keep_values ? 2 : 1;  // in a record
+      rough += copies * costs->sent();
+      series += copies * double(layout.places[field.place].cells) * field.steps;
+    } else {
+      left -= costs->logged(counted) / counted + costs->logged_moments();
+      if (field.keep_values) left -= costs->sent() * study::run_wet_share(study, layout, field);
+    }
   }
-  if (left <= 0 || rough == 0) return;
+  if (left <= 0) return;
   for (auto& [name, sample] : samples) {
-    if (sample.error) sample.code_bytes = sample.bytes_of_run(*sample.error) * left / rough;
+    if (!sample.error) continue;
+    // Small footprints may all have missed the sample.
+    sample.code_bytes =
+        left * (rough > 0 ? sample.bytes_of_run(*sample.error) / rough : 1 / series);
   }
 }
 
@@ -151,8 +157,8 @@ json look_at(const study::StudyDirectory& directory, const json& status,
     return nullptr;
   api::ApiClient api(api::api_access(directory), {}, std::move(hurry));
   return outlook_of(api, layout, status, sample_fields(api, layout, status, true));
-} catch (const api::ApiError&) {
-  return nullptr;
+} catch (const std::exception&) {
+  return nullptr;  // advice must not stop a study, or hide its status
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "estimator/estimator.h"
 #include "estimator/packed/wire.h"
 #include "platform/base/readable.h"
+#include "study/bundles.h"
 #include "study/descriptors.h"
 #include "study/field_costs.h"
 #include "study/log_limits.h"
@@ -35,10 +36,10 @@ constexpr double kHandoffShare = 0.5;  // of the budget for records, for handoff
 // A checkpoint, and a settling or a reader, may each hold on to a shard that was replaced.
 constexpr double kLingeringShards = 2;
 
-// Every slab has a place in a few states and tables, even if it has no cells. One that has cells
+// Every bundle has a place in a few states and tables, even if it has no cells. One that has cells
 // also has an allocation for each run of its backlog, and for each that was classified ahead.
-constexpr double kPlaceOfSlab = 480;
-constexpr double kBookkeepingOfSlab = 3000;
+constexpr double kPlaceOfBundle = 480;
+constexpr double kBookkeepingOfBundle = 3000;
 constexpr double kBookkeepingOfCodedRun = 160;
 constexpr uint32_t kMostCodedRuns = 128;
 constexpr double kPlaceOfStagedSlab = 16;
@@ -64,6 +65,8 @@ constexpr double kCopiesOfWindow = 3;
 constexpr unsigned kMostQueryThreads = 4;
 // For counting a binned field's log into a checkpoint, or for one read of it.
 constexpr double kWorkingBytes = 100e6;
+constexpr double kUsualShareOfWorking = 0.25;
+constexpr double kUsualEpochSeconds = 1;
 
 // The share of its series that take part in tiles, of which the last of each group is not full.
 double awake_share(const Study& study, const Layout& layout, const Field& field) {
@@ -128,6 +131,9 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
         std::max(exact_map_, kCopiesOfWindow * std::min<double>(series, kWindowSeries) * each +
                                  std::min<double>(series * each, kScanBatchBytes));
   }
+  const Bundles bundles(layout);
+  for (BundleIndex bundle = 0; bundle < bundles.size(); ++bundle)
+    ++cells_[bundles.field_of(bundle)].bundles;
   tables_ = memory_of_tables(study);
   const double peers = 2.0 * study.server.ranks;
   solvers_links_ = double(most_links(study, layout, solver_ranks_in(study.runs.command)));
@@ -153,22 +159,23 @@ void MemoryPlan::add(Load& load, ShardRange shards) const {
     load.markers += cells * each.markers;
     load.growth += cells * each.growth;
     load.overflow += cells * each.overflow;
-    const double slabs = std::ceil(cells / place.shard_cells) * field.steps;
+    const double with_cells = std::ceil(cells / place.shard_cells);
     const double coded_runs = std::min(draws_, kMostCodedRuns);
     if (each.state > 0) {
-      load.bookkeeping += slabs * layout_.scenarios.count() * (field.moments ? 2 : 1) *
-                          (kBookkeepingOfSlab + coded_runs * kBookkeepingOfCodedRun);
+      load.bookkeeping += with_cells * each.bundles * layout_.scenarios.count() *
+                          (field.moments ? 2 : 1) *
+                          (kBookkeepingOfBundle + coded_runs * kBookkeepingOfCodedRun);
     }
-    load.slot += slabs * kBookkeepingOfStagedSlab;
+    load.bookkeeping += double(shards.end - shards.first) * each.bundles * kPlaceOfBundle;
+    load.slot += with_cells * field.steps * kBookkeepingOfStagedSlab;
     run += cells * each.sent;
+    if (field.keep_values) load.kept += cells * each.sent;
     load.logged_as_sent += cells * each.logged_as_sent;
     load.beyond_sent += cells * each.beyond_sent;
     load.on_disk += cells * each.on_disk;
   }
   const double places = double(shards.end - shards.first) * layout_.slabs();
-  load.bookkeeping += places * kPlaceOfSlab;
   load.run += run;
-  load.kept += double(layout_.kept_bytes(shards));
   load.slot += run + places * kPlaceOfStagedSlab;
 }
 
@@ -297,6 +304,25 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
 
 double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {
   return most(largest(primaries), staging, threads);
+}
+
+// A run is staged once it is due, with room for the worst that its last steps could be.
+double MemoryPlan::usual(uint32_t primaries, double share, double runs_per_s,
+                         unsigned threads) const {
+  const Load load = largest(primaries);
+  const double spared = (1 - share) * load.logged_as_sent;
+  const double at_once = std::max(std::min(study_.runs.concurrency, runs_), 1u);
+  const double due = std::min<double>(at_once, kRunsDue);
+  const double still_to_send = due / at_once / 2;
+  const double slot = load.slot - spared;
+  const double room = slot + still_to_send * (load.beyond_sent + spared);
+  const double staged =
+      std::min(due, buffered_staging(primaries) / room) * slot * (1 - still_to_send);
+  const double epoch = std::clamp(runs_per_s * kUsualEpochSeconds, 1.0, due) * slot;
+  const double record_share = usual_record_share(slot, load.logged_as_sent - spared, load.kept);
+  return kProgramBytes + tables_ + load.state + load.bookkeeping + links(due) + staged +
+         with_codes(study_.server.replicas * record_share * epoch) +
+         kUsualShareOfWorking * working_buffers(threads);
 }
 
 double MemoryPlan::for_overflow(uint32_t primaries, double share) const {

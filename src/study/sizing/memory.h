@@ -30,6 +30,9 @@ class MemoryPlan {
   double most(uint32_t primaries, double staging, unsigned threads) const;
   // The same if it could stage more, but only so many runs are in flight.
   double most_if_roomy(uint32_t primaries, double staged, unsigned threads) const;
+  // What it uses while all goes well, if its binned fields' runs take `share` of their planned size
+  // and end at this pace. Ranks set their budgets by the planned size, so most() remains the limit.
+  double usual(uint32_t primaries, double share, double runs_per_s, unsigned threads) const;
   // With one run staged, and one thread unless the study file asks for more.
   double least(uint32_t primaries) const { return most(primaries, 0, fewest_threads()); }
   // Of a stated error's states, the part that grows if runs with like values are retried.
@@ -60,11 +63,12 @@ class MemoryPlan {
     double beyond_sent = 0;  // what a run may take on top of that
     double logged_as_sent = 0;
     double on_disk = 0;  // a binned field's histograms, and the codes that one count adds to them
+    double bundles = 0;  // of the field in each shard, and not for each cell
   };
   // Of some shards together.
   struct Load {
     double state = 0;
-    double bookkeeping = 0;  // for the slabs, whatever their cells
+    double bookkeeping = 0;  // for the bundles, whatever their cells
     double dry = 0;          // the part of `state` that constant cells are expected to spare
     double markers = 0;      // the part of the rest that is a stated error's
     double growth = 0;       // and of that, what is due to an extension

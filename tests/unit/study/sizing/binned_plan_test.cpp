@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "study/field_costs.h"
+#include "study/kept_values.h"
 #include "study/sizing/forecast.h"
 #include "study/sizing/memory.h"
 #include "study/state_memory.h"
@@ -100,6 +101,37 @@ TEST(BinnedPlan, ARankIsGivenRoomForRunsRecordsAndWorkingBuffers) {
     }
     EXPECT_TRUE(std::isfinite(plan.for_full_speed(primaries, 0, 1)));
   }
+}
+
+Study watershed() {
+  Study study = binned_study(400'000'000);
+  study.fields[0].steps = 1;
+  study.sources = {{.name = "depth", .outside = 0}};
+  study.runs = {.count = 20'000, .concurrency = 1000};
+  return study;
+}
+
+TEST(BinnedPlan, RunsAndKeptValuesAreSizedByFootprints) {
+  Study study = watershed();
+  const auto needs = [&] { return needs_of(study, study.fresh_layout()); };
+  const Needs guessed = needs();
+  EXPECT_THAT(footprint_assumption(study, study.fresh_layout()), testing::HasSubstr("1% of the"));
+  study.runs.footprint_share = 1;
+  const Needs whole = needs();
+  EXPECT_NEAR(guessed.run / whole.run, 0.01, 1e-9);
+  EXPECT_LT(guessed.only_on_disk, whole.only_on_disk / 2);
+
+  study = watershed();
+  study.sources[0].outside = 1250;  // a level, which is then stored in every cell
+  EXPECT_EQ(needs().run, whole.run);
+
+  study = watershed();
+  study.fields[0].error.reset();
+  study.fields[0].keep_values = true;
+  study.fields[0].wet_share = 0.1;
+  EXPECT_NEAR(needs().kept_of_run, 1.6e6, 1);
+  EXPECT_LT(kept_disk_needed(study, study.fresh_layout()), 1.5 * 1.6e6 * 20'000);
+  EXPECT_NO_THROW(check_disk(study, needs(), {.free_disk = 500e9}, {1, 3}));
 }
 
 TEST(BinnedPlan, BesideAStatedErrorItAddsNoStateMarkersOrOverflow) {

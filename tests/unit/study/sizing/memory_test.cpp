@@ -20,6 +20,14 @@ Study study_of(uint64_t cells, uint32_t steps, uint32_t ranks) {
   return study;
 }
 
+TEST(LongSeries, ManyStepsOfFewCellsAreChargedByTheBundle) {
+  const Study study = study_of(16, 100'000, 1);
+  const Layout layout = study.fresh_layout();
+  // Its only shard may exist four times over.
+  EXPECT_LT(MemoryPlan(study, layout, study.runs.count).least(1),
+            7 * needs_of(study, layout).state);
+}
+
 class Lockgate : public testing::Test {
  protected:
   const Study study = study_of(8'000'000, 120, 48);
