@@ -20,7 +20,7 @@ constexpr uint64_t kRunsWorthAState = 128;
 
 // Of those that count the log, on a rank with so many threads. Each waits for the disk about half
 // of the time (journal/binned-write-path.md).
-constexpr uint32_t checkpoints_at_once(uint32_t threads) { return std::min(threads + 1, 4u); }
+constexpr uint32_t checkpoints_at_once(uint32_t threads) { return std::clamp(threads, 2u, 4u); }
 
 // First checkpoints fall due at this many different times, and so later ones never come in a wave.
 constexpr uint32_t kStaggers = 16;

@@ -25,9 +25,10 @@ constexpr size_t kDirectWriteFrom = 128 << 10;
 
 std::atomic<uint64_t> bytes_read = 0;
 
-// Aligned memory for this thread's transfers.
+// Aligned memory for this thread's transfers. It is less than a huge page, since most threads only
+// ever use its first blocks.
 MutableBytes transfer_room() {
-  thread_local const Buffer room = Buffer::allocate(2 << 20);
+  thread_local const Buffer room = Buffer::allocate(1 << 20);
   return room.writable();
 }
 
