@@ -34,6 +34,7 @@ struct RankContext {
   DiskSpace space{volume, config};
   SharedLog log{*this};
   Time checkpoints_resume_at;  // after a write that was refused
+  Time busy_at = loop.now();   // Upkeep sets it
   // Residence sets these three. The shards are those that should be loaded and may not; ascending.
   study::MemoryBudget memory;
   std::vector<ShardId> without_memory;
@@ -60,6 +61,8 @@ struct RankContext {
     return ledger.published().index() == appended().index() && appended().running().empty() &&
            appended().epoch() <= directive.replicated;
   }
+  // It has had no run and no reader for a while, so the study has probably finished.
+  bool is_idle() const { return loop.now() - busy_at > 10s; }
   // The leader's proposal, if it is for the next epoch.
   const protocol::Commit* proposal() const;
   // The leader's order to copy this shard, if any.

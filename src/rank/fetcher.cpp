@@ -8,6 +8,7 @@ namespace quorra::rank {
 namespace {
 
 constexpr Duration kRetryPause = 200ms;
+constexpr Duration kBetweenNews = 1s;
 // A backup that is current takes new checkpoints this many at a time, leaving its disk to commits.
 constexpr ptrdiff_t kMostRoutineDownloads = 2;
 // So that the source's disk, the network and this disk all work at once.
@@ -112,6 +113,7 @@ void Fetcher::reconcile(bool committing) {
     download_if_due(shard, fetch);
     resume_download(id, fetch);
     ask_for_record(shard, fetch);
+    ask_for_last_count(shard, fetch);
   }
   context_.log.set_fetching(awaits_proposed_records());
   handoffs_.reconcile();
@@ -237,6 +239,18 @@ void Fetcher::ask_for_shorter_log(const Shard& shard, Fetch& fetch) {
   if (!outgrown || fetch.download || fetch.source_checkpoint > *outgrown) return;
   peers_.at(fetch.source).channel->send(wire::GetRecord{shard.id(), 0, 0, outgrown});
   back_off(fetch);
+}
+
+// An idle primary counts its log, and no record follows to bring the news.
+void Fetcher::ask_for_last_count(const Shard& shard, Fetch& fetch) {
+  const Time now = context_.loop.now();
+  if (!context_.is_idle() || !context_.study_is_at_rest() || now < fetch.news_at ||
+      fetch.download || fetch.source_checkpoint > shard.checkpoint_epoch() ||
+      !shard.log_is_worth_counting()) {
+    return;
+  }
+  fetch.news_at = now + kBetweenNews;
+  peers_.at(fetch.source).channel->send(wire::GetRecord{shard.id(), 0, 0});
 }
 
 // A holder's copy never waits, since commits count on it.

@@ -56,6 +56,7 @@ class Fetcher {
     Epoch arrived = 0;       // the last record of those
     bool distrusts_checkpoint = false;
     Time resume_at;
+    Time news_at;         // when an idle source may next be asked for its checkpoint
     Time transfer_began;  // the last that take_turn() allowed
     std::optional<Download> download;
     Lifetime lifetime;
@@ -72,6 +73,7 @@ class Fetcher {
   void resume_download(ShardId shard, Fetch& fetch);
   void ask_for_record(const Shard& shard, Fetch& fetch);
   void ask_for_shorter_log(const Shard& shard, Fetch& fetch);
+  void ask_for_last_count(const Shard& shard, Fetch& fetch);
   void ask_for_part(ShardId shard, Fetch& fetch);
   std::optional<wire::GetRecord> next_record(const Shard& shard, const Fetch& fetch) const;
   void receive(const RankName& from, wire::Message& message, Buffer payload);

@@ -46,6 +46,10 @@ TEST_F(SlowCounts, LogsAreCountedOnceTheStudyIsIdleUnlessTheyAreShort) {
   EXPECT_EQ(checkpoints(), 0);
   study.world.run_for(15s);
   EXPECT_EQ(checkpoints(), 8);
+  for (const RankMachine& rank : study.ranks) {
+    const auto is_checkpoint = [](const auto& file) { return file.first.ends_with(".checkpoint"); };
+    EXPECT_EQ(std::ranges::count_if(rank.disk().image(), is_checkpoint), 16);  // backups too
+  }
   EXPECT_EQ(study.query().maps, before.maps);
   study.complete_runs(10, 11);
   study.world.run_for(20s);
