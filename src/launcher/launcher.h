@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <functional>
+#include <future>
 #include <map>
 #include <optional>
 #include <string>
@@ -21,6 +22,7 @@
 #include "launcher/servers.h"
 #include "launcher/stops.h"
 #include "launcher/workspace.h"
+#include "platform/os/thread_pool.h"
 #include "study/study.h"
 
 namespace quorra::launcher {
@@ -130,6 +132,8 @@ class Launcher {
   bool is_suspect(RunId run) const;
   std::vector<protocol::Claim> choose_runs();
   void start(const std::vector<protocol::Attempt>& granted);
+  std::vector<std::future<JobSpec>> prepare_side_by_side(
+      std::span<const protocol::Attempt> attempts);
   void start_together(std::span<const protocol::Attempt> attempts);
   const char* how_it_gives_up() const;
   Ending refused(const StartRefused& refusal) const;
@@ -171,6 +175,7 @@ class Launcher {
   std::optional<StartRefused> refusal_;  // of the last start
   LauncherClock::duration backoff_{};
   TimePoint next_start_;
+  ThreadPool preparers_{"prepare", Scheduler::kStartedTogether};
 };
 
 }  // namespace quorra::launcher

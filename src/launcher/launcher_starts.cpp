@@ -7,6 +7,7 @@
 
 #include "launcher/launcher.h"
 #include "launcher/node_checks.h"
+#include "launcher/side_by_side.h"
 
 namespace quorra::launcher {
 namespace {
@@ -213,15 +214,27 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
   follow_the_ledger();
 }
 
+// A slow file system then keeps them all waiting at once. Empty if they must be prepared one by one,
+// as the first are, so that a mistake in the study is met before much has been made.
+std::vector<std::future<JobSpec>> Launcher::prepare_side_by_side(
+    std::span<const protocol::Attempt> attempts) {
+  if (watched_.empty() || !workspace_.prepares_side_by_side()) return {};
+  return side_by_side(preparers_, attempts, [this](const protocol::Attempt& attempt) {
+    return workspace_.prepare({attempt.run, attempt.number});
+  });
+}
+
 // Those that start are watched, and `refusal_` says why any did not.
 void Launcher::start_together(std::span<const protocol::Attempt> attempts) {
   refusal_.reset();
   std::vector<JobId> lined_up;
+  std::vector<std::future<JobSpec>> prepared = prepare_side_by_side(attempts);
   try {
     for (const protocol::Attempt& attempt : attempts) {
       const JobId id = {attempt.run, attempt.number};
       const uint32_t slot = scheduler_.slot_for(id.run);
-      JobSpec spec = workspace_.prepare_in(slot, id);
+      JobSpec spec =
+          prepared.empty() ? workspace_.prepare_in(slot, id) : prepared[lined_up.size()].get();
       spec.slot = slot;
       spec.keeps_leftovers = true;
       spec.environment[kSlotVariable] = std::to_string(slot);

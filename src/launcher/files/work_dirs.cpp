@@ -257,6 +257,8 @@ std::optional<LastJob> WorkDirs::job_to_continue(JobId id, const std::string& mo
 }
 
 JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
+  make_unsynced_folder(work_dir(id).parent_path());  // so that no other waits for it
+  std::unique_lock turn(preparing_);
   const auto began = LauncherClock::now();
   if (!keeps_changing_.empty()) {
     throw UserError(fmt::format(
@@ -366,6 +368,9 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
   const uint32_t claim = study::claim_for(credentials_, id.run, id.attempt);
   spec.environment["QUORRA_CLAIM"] = std::to_string(claim);
+  for (const auto& [kind, text] : std::exchange(memory_.remarks, {}))
+    collector_.remark(id, kind, text);
+  turn.unlock();  // what follows touches only this attempt's own files
   study::note_uncopied_inputs(top, claim, tree.uncopied);
   if (!is_large(id)) study::note_uncopied_inputs(spec.work_dir, claim, tree.uncopied);
   std::string likenesses;
@@ -391,11 +396,11 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   collector_.expect(id, tree.placed);
   if (restarts_)
     begin_job(work_dir(id), top, tree.placed, last, study_.runs.continued_inputs, plan.hints());
-  for (const auto& [kind, text] : std::exchange(memory_.remarks, {}))
-    collector_.remark(id, kind, text);
   if (guarded_) spec.guarded_entry = guard(spec.work_dir, spec.environment["QUORRA_CLAIM"]);
   if (tree.uncopied.awaits_visits) study::await_a_visit(work_dir(id));
-  took_to_prepare_ = LauncherClock::now() - began;
+  const auto took = LauncherClock::now() - began;
+  turn.lock();
+  took_to_prepare_ = took;
   if (took_to_prepare_ > kTimeToPrepare) {
     spdlog::info(
         "run {}: copying its inputs took {:.1f} s. What the runs only read can be named as "

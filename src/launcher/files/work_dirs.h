@@ -24,6 +24,7 @@ class WorkDirs : public Workspace {
 
   JobSpec prepare(JobId id) override { return prepare_in(0, id); }
   JobSpec prepare_in(uint32_t slot, JobId id) override;
+  bool prepares_side_by_side() const override { return !study_.design.has_built_in("slot"); }
   bool was_prepared(JobId id) const override;
   bool attaches_late(JobId id) const override;
   size_t room() const override;
@@ -86,6 +87,8 @@ class WorkDirs : public Workspace {
   std::optional<RestartDirs> restarts_;
   std::map<RunId, std::string> inherited_;  // see unfinished_runs.h
   LauncherClock::duration took_to_prepare_ = std::chrono::milliseconds(125);  // a guess at first
+  // Held from the model's approval to its confirmation, which must be one attempt's at a time.
+  std::mutex preparing_;
   // A job that could not be started is prepared again. Those that have ended are forgotten.
   std::set<std::filesystem::path> prepared_;
 };
