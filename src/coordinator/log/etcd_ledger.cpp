@@ -17,6 +17,8 @@ constexpr Duration kRetryPause = 50ms;
 constexpr uint64_t kPageEntries = 100;
 // A larger excerpt is kept apart and read by itself, so that no page has more than some megabytes.
 constexpr size_t kMostBytesInPage = 8 << 10;
+// A still larger one is put there beforehand, without conditions, which etcd parses in half the time.
+constexpr size_t kMostBytesWithHead = 128 << 10;
 
 constexpr uint64_t kLeastPartBytes = 1000;
 
@@ -68,7 +70,7 @@ std::string page_after(const protocol::Head& head) {
   return fmt::format("{}{:018}", kEntries, head.index / kPageEntries);
 }
 
-// Where that excerpt is if it is large. Its key in the page then has this as its value.
+// How the key of that excerpt begins if it is large. Its key in the page has that key as its value.
 std::string large_key(const std::string& key) { return kLarge + key.substr(kEntries.size()); }
 
 std::optional<std::string> lookup(const Values& values, const std::string& key) {
@@ -85,10 +87,10 @@ void merge_page(protocol::Ledger& ledger, const std::string& page,
   for (auto it = values->lower_bound(first); it != values->end(); ++it) {
     const auto& [key, value] = *it;
     if (!key.starts_with(page)) break;
-    if (value == large_key(key)) {
-      return read({value}, [=, &ledger, key = key](const Values& large) {
+    if (value.starts_with(large_key(key))) {
+      return read({value}, [=, &ledger, key = key, name = value](const Values& large) {
         // An empty one is as good as damaged.
-        (*values)[key] = lookup(large, large_key(key)).value_or("");
+        (*values)[key] = lookup(large, name).value_or("");
         merge_page(ledger, page, values, key, read, done);
       });
     }
@@ -167,6 +169,15 @@ void EtcdLedger::transact_until_answered(MetaStore::Transaction transaction,
       }));
 }
 
+void EtcdLedger::put_until_answered(const MetaStore::Put& put, const Task& done) {
+  store_.transact(
+      {.puts = {put}, .repeatable = true},
+      lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
+        if (result) return done();
+        loop_.after(kRetryPause, lifetime_.guard([=, this] { put_until_answered(put, done); }));
+      }));
+}
+
 void EtcdLedger::confirm(Task done) {
   transact_until_answered({}, [done](bool, const Values&) { done(); });
 }
@@ -220,6 +231,14 @@ void EtcdLedger::write(const protocol::Excerpt& excerpt, Task done) {
   MetaStore::Transaction transaction{
       .puts = {{keys::kPublished, to_etcd(excerpt.entries.back().published)}}};
   std::string value = to_etcd(StoredEntries{excerpt.after, excerpt.entries});
+  if (value.size() > kMostBytesWithHead) {
+    // Its checksum is in its name, so that a deposed leader can put nothing else in its place.
+    const std::string name = fmt::format("{}/{:016x}", large_key(key), checksum(bytes_of(value)));
+    transaction.puts.push_back({key, name});
+    return put_until_answered({name, std::move(value)}, [=, this, head = excerpt.head()] {
+      advance(transaction, head, done);
+    });
+  }
   if (value.size() > kMostBytesInPage)
     transaction.puts.push_back({large_key(key), std::exchange(value, large_key(key))});
   transaction.puts.push_back({key, std::move(value)});

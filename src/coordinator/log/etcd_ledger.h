@@ -11,8 +11,8 @@ namespace quorra::coordinator {
 
 using EtcdValues = std::map<std::string, std::string>;
 
-// The ledger's copy in etcd, as one leader sees it. Every request is conditional on the leader key
-// still being this leader's, and is repeated until it is answered. If that key, or the ledger's
+// The ledger's copy in etcd, as one leader sees it. Every change of the ledger is conditional on
+// the leader key still being this leader's, and is repeated until it is answered. If that key, or the ledger's
 // head, turns out to have changed, `deposed` is called instead of `done`. One write at a time.
 class EtcdLedger {
  public:
@@ -42,6 +42,7 @@ class EtcdLedger {
   void read_rest(protocol::Ledger& ledger, Task done);
   void transact_until_answered(MetaStore::Transaction transaction,
                                std::function<void(bool, const EtcdValues&)> done);
+  void put_until_answered(const MetaStore::Put& put, const Task& done);
   // Moves the head key from its present value to `head`, along with the rest of the transaction.
   void advance(MetaStore::Transaction transaction, const protocol::Head& head, Task done);
   void write(const protocol::Excerpt& excerpt, Task done);

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "platform/base/errors.h"
+#include "platform/etcd/packed_value.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -41,7 +42,7 @@ Json range_of(const std::string& prefix) {
 Json comparison(const MetaStore::Expectation& expectation, const std::string& prefix) {
   const std::string key = to_base64(prefix + expectation.key);
   if (!expectation.value) return {{"key", key}, {"target", "VERSION"}, {"version", 0}};
-  return {{"key", key}, {"target", "VALUE"}, {"value", to_base64(*expectation.value)}};
+  return {{"key", key}, {"target", "VALUE"}, {"value", to_base64(packed_value(*expectation.value))}};
 }
 
 }  // namespace
@@ -72,6 +73,17 @@ uint64_t number_field(const Json& object, const char* name) {
   return number;
 }
 
+Json put_request(const MetaStore::Put& put, const std::string& prefix) {
+  return {{"key", to_base64(prefix + put.key)},
+          {"value", to_base64(packed_value(put.value))},
+          {"lease", std::to_string(put.lease)}};
+}
+
+MetaStore::Result put_result(const Json& reply) {
+  expect(field(reply, "header").is_object());
+  return {.succeeded = true};
+}
+
 Json transaction_request(const MetaStore::Transaction& transaction, const std::string& prefix) {
   Json compare = Json::array(), success = Json::array(), failure = Json::array();
   for (const auto& expectation : transaction.expect) {
@@ -80,12 +92,8 @@ Json transaction_request(const MetaStore::Transaction& transaction, const std::s
   for (const std::string& erased : transaction.erase_prefixes) {
     success.push_back({{"request_delete_range", range_of(prefix + erased)}});
   }
-  for (const auto& [key, value, lease] : transaction.puts) {
-    success.push_back({{"request_put",
-                        {{"key", to_base64(prefix + key)},
-                         {"value", to_base64(value)},
-                         {"lease", std::to_string(lease)}}}});
-  }
+  for (const MetaStore::Put& put : transaction.puts)
+    success.push_back({{"request_put", put_request(put, prefix)}});
   for (const std::string& read : transaction.read_prefixes) {
     failure.push_back({{"request_range", range_of(prefix + read)}});
     success.push_back(failure.back());
@@ -104,7 +112,7 @@ MetaStore::Result transaction_result(const Json& reply, const std::string& prefi
     for (const Json& pair : field(field(response, "response_range"), "kvs")) {
       const std::string key = bytes_field(pair, "key");
       expect(key.starts_with(prefix));
-      result.values[key.substr(prefix.size())] = bytes_field(pair, "value");
+      result.values[key.substr(prefix.size())] = unpacked_value(bytes_field(pair, "value"));
     }
   }
   return result;

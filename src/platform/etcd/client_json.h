@@ -25,6 +25,8 @@ uint64_t number_field(const Json& object, const char* name);
 std::string text_field(const Json& object, const char* name);
 
 // `prefix` is put before every key, and taken off again.
+Json put_request(const MetaStore::Put& put, const std::string& prefix);
+MetaStore::Result put_result(const Json& reply);
 Json transaction_request(const MetaStore::Transaction& transaction, const std::string& prefix);
 MetaStore::Result transaction_result(const Json& reply, const std::string& prefix);
 MetaStore::Lease lease_in(const Json& reply);

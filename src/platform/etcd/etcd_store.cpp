@@ -22,6 +22,14 @@ class EtcdStore final : public MetaStore {
   ~EtcdStore() override { own_loop_.stop(); }
 
   void transact(Transaction transaction, std::function<void(std::optional<Result>)> done) override {
+    // The gateway parses a value again for each object that it lies in.
+    if (transaction.puts.size() == 1 && transaction.expect.empty() &&
+        transaction.erase_prefixes.empty() && transaction.read_prefixes.empty()) {
+      return call({.method = "kv/put",
+                   .body = put_request(transaction.puts.front(), prefix_),
+                   .repeatable = transaction.repeatable},
+                  put_result, std::move(done));
+    }
     call(
         {.method = "kv/txn",
          .body = transaction_request(transaction, prefix_),

@@ -327,6 +327,22 @@ TEST(Leadership, LargeEntriesAreKeptOutOfThePagesAndAreReadAllTheSame) {
   EXPECT_EQ(after, before);
 }
 
+TEST(Leadership, EntriesThatArePutAheadOfTheHeadAreReadByTheNextLeader) {
+  SimulatedStudy study({});
+  for (const char letter : {'x', 'y'})
+    study.submit({protocol::Fence{0, 9, std::string(200'000, letter)}});
+  study.world.run_for(10s);
+  const std::vector<std::string> before = study.etcd.peek_under("ledger/entries/");
+  EXPECT_THAT(before, testing::Contains(testing::MatchesRegex("ledger/large/[0-9]+/.+")).Times(2));
+
+  study.cut_all_power();
+  study.start_all();
+  study.complete_runs(0, 1);
+  std::vector<std::string> after = study.etcd.peek_under("ledger/entries/");
+  after.resize(before.size());
+  EXPECT_EQ(after, before);
+}
+
 TEST(Leadership, StandbyHasReadMostOfALongLedgerBeforeItTakesOver) {
   SimulatedStudy study({});
   for (int entry = 0; entry < 2100; ++entry) study.submit({protocol::ResetFailures{}});

@@ -8,6 +8,7 @@
 
 #include "cluster/etcd/gate.h"
 #include "platform/etcd/client.h"
+#include "platform/etcd/packed_value.h"
 #include "platform/os/address.h"
 #include "platform/os/certificates.h"
 #include "platform/os/process.h"
@@ -71,6 +72,28 @@ TEST_F(EtcdStore, ReadsFarMoreThanOneTransactionCanWrite) {
   Values written;
   for (char key = 'a'; key < 'g'; ++key) put({key}, written[{key}] = std::string(1'000'000, key));
   EXPECT_TRUE(everything() == written);
+}
+
+TEST_F(EtcdStore, ValuesComeBackAsTheyWerePutWhateverTheyLookLike) {
+  std::string noise(700'000, '\0');
+  fill_random(std::as_writable_bytes(std::span(noise)));
+  const std::string packed = packed_value(std::string(9000, '7'));
+  const Values written = {{"noise", noise}, {"packed", packed}};
+  insist({.puts = {{"noise", noise}}});
+  insist({.expect = {{"noise", noise}}, .puts = {{"packed", packed}}});
+  EXPECT_TRUE(everything() == written);
+}
+
+TEST(PackedValues, ATableShrinksByHalfAndADamagedOneIsLeftToItsChecksum) {
+  std::string table;
+  for (uint32_t row = 0; row < 10'000; ++row)
+    table += fmt::format("0.{:06}\n", row * 2654435761U % 1'000'000);
+  std::string stored = packed_value(table);
+  EXPECT_LT(stored.size(), table.size() / 2);
+  EXPECT_TRUE(unpacked_value(stored) == table);
+  EXPECT_TRUE(unpacked_value(table) == table) << "as earlier releases stored it";
+  stored[stored.size() / 2] ^= 1;
+  EXPECT_TRUE(unpacked_value(stored) == stored);
 }
 
 TEST_F(EtcdStore, ALeasedKeyGoesWhenRenewalsStop) {

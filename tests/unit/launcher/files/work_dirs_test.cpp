@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "launcher/side_by_side.h"
 #include "platform/os/files.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
@@ -54,6 +55,26 @@ TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
   for (const char* name : {"home/solver", "home/in.txt", "tool"})
     EXPECT_TRUE(is_regular_file(std::filesystem::symlink_status(own(name)))) << name;
   EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
+}
+
+TEST_F(WorkDirsTest, AttemptsThatArePreparedSideBySideEachGetTheirOwnRow) {
+  std::string table = "q\n";
+  std::vector<RunId> runs;
+  for (RunId run = 0; run < 64; runs.push_back(run++)) table += std::to_string(100 + run) + "\n";
+  study_.design.given = study::parse_csv(table, "table");
+  replace_file(study_.home / "deck", "{q}");
+  study_.runs.templates = {"deck"};
+  study_.runs.command = {"sh", "deck", "mesh"};
+  WorkDirs dirs = work_dirs();
+  ASSERT_TRUE(dirs.prepares_side_by_side());
+  ThreadPool pool("prepare", 16);
+  auto specs = side_by_side(pool, runs, [&](RunId run) { return dirs.prepare({run, 1}); });
+  for (const RunId run : runs) {
+    const JobSpec spec = specs[run].get();
+    EXPECT_EQ(read_file(spec.work_dir / "deck"), std::to_string(100 + run));
+    EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
+  }
+  EXPECT_EQ(dirs.unreleased().size(), runs.size());
 }
 
 TEST_F(WorkDirsTest, ANumberStaysANumberThoughAFileHasItsName) {

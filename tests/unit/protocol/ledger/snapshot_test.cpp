@@ -136,6 +136,16 @@ TEST(Snapshots, OneReplacesOnlyWhatWasNeverPublished) {
   EXPECT_EQ(rival.head(), rivals_head);
 }
 
+TEST(Snapshots, ALargeDefinitionIsNotWrittenAgainUntilThatSavesRoom) {
+  Ledger ledger = ledger_of(1, 5);
+  const std::vector<Piece> pieces = cut_into_pieces(std::string(1'000'000, '7'));
+  ledger.append({1, redefine({}, 0, pieces, {Settings{10, 1, 1}}), 5});
+  ledger.publish_through(6);
+  ASSERT_EQ(ledger.published().revision().number, 1);
+  EXPECT_FALSE(ledger.is_worth_condensing(0, 1'400'000));
+  EXPECT_TRUE(ledger.is_worth_condensing(0, 1'600'000));
+}
+
 TEST(Snapshots, AnEditThatWasCutShortDoesNotPutThemOffForEver) {
   Ledger ledger = ledger_of(1, 5);
   ledger.append({1, {Draft{0, Piece("the first half")}}, 5});
