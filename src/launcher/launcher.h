@@ -119,6 +119,7 @@ class Launcher {
   void kill(JobId id, BadEnding ending);
   void end_counted_jobs();
   void note_how_it_ended(JobId id, const JobStatus& status);
+  void tidy_if_paused();
   void release(JobId id);
   void let_finishing_jobs_give_way();
   size_t free_places() const;
@@ -170,6 +171,7 @@ class Launcher {
   std::optional<TimePoint> last_outage_;  // when it ended
   std::optional<RunId> partial_run_;      // that counted, and yet asked to be continued
   bool in_outage_ = false;
+  bool is_still_ = false;  // paused, with no attempt left
   bool may_have_leftovers_ = true;
   bool has_looked_back_ = false;
   std::optional<StartRefused> refusal_;  // of the last start

@@ -33,7 +33,8 @@ constexpr char kReplaced = 'r';
 constexpr char kSpared = 's';
 constexpr char kDeleted = 'd';
 constexpr char kLogs[] = "collected";
-constexpr size_t kMostTasks = 8;
+// Each task holds a tree, and waits for a sync, which those that wait together share.
+constexpr size_t kLeastTasks = 8, kMostTasks = 128, kRunsForEachTask = 4;
 constexpr uint64_t kMostRescued = 1 << 20;  // of one run
 
 bool is_taken(const fs::path& path) { return fs::exists(fs::symlink_status(reach_name(path))); }
@@ -503,13 +504,14 @@ class Collector::Removal {
 };
 
 Collector::Collector(const fs::path& study_dir, fs::path home, ResultLists& results,
-                     TreeStock& stock, bool removes_work_dirs)
+                     TreeStock& stock, bool removes_work_dirs, size_t runs_at_once)
     : home_(std::move(home)),
       runs_(study_dir / study::Entry::kRuns),
       records_(study_dir / study::Entry::kLauncher),
       results_(results),
       stock_(stock),
       removes_work_dirs_(removes_work_dirs),
+      most_tasks_(std::clamp(runs_at_once / kRunsForEachTask, kLeastTasks, kMostTasks)),
       gathered_(study_dir) {}
 
 fs::path Collector::record_of(JobId id) const {
@@ -533,7 +535,7 @@ std::vector<JobId> Collector::expected() const {
 }
 
 void Collector::collect(JobId id, bool is_of_a_large_study) {
-  if (tasks_.size() == kMostTasks) tasks_.pop_front();  // waits for it
+  if (tasks_.size() == most_tasks_) tasks_.pop_front();  // waits for it
   tasks_.push_back(std::async(std::launch::async, [this, id, is_of_a_large_study] {
     try {
       Removal(*this, id).run(is_of_a_large_study);

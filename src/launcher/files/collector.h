@@ -55,7 +55,7 @@ struct Placed {
 class Collector {
  public:
   Collector(const std::filesystem::path& study_dir, std::filesystem::path home,
-            ResultLists& results, TreeStock& stock, bool removes_work_dirs);
+            ResultLists& results, TreeStock& stock, bool removes_work_dirs, size_t runs_at_once);
 
   // Before the job starts.
   void expect(JobId id, const std::vector<Placed>& placed) const;
@@ -83,6 +83,7 @@ class Collector {
   ResultLists& results_;
   TreeStock& stock_;
   bool removes_work_dirs_;
+  size_t most_tasks_;
   Logs logs_;
   GatheredLogs gathered_;
   std::map<char, std::map<RunId, std::string>> remarks_;

@@ -68,19 +68,33 @@ study::FileState state_of(const fs::path& path) {
 }  // namespace
 
 // After a failure the next lines go to a new log, so that none follows half a line.
+// One sync serves all that were written to its file before it began, so a slow disk costs each
+// caller a wait or two, and does not limit how many append in a second.
 void Logs::append(const fs::path& folder, const std::string& lines) {
-  const std::scoped_lock lock(appending_);
-  const bool is_new = own_name_.empty();
-  if (is_new) own_name_ = fmt::format("{:08x}{}", std::random_device()(), kLog);
-  const Descriptor log(
-      open_file((folder / own_name_).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644));
-  if (!log || ::write(log.get(), lines.data(), lines.size()) != std::ssize(lines) ||
-      ::fdatasync(log.get()) != 0 ||
-      (is_new && ::fsync(Descriptor(open_file(folder.c_str(), O_RDONLY)).get()) != 0 &&
-       errno != EINVAL)) {
-    const int error = errno;
-    throw FileError("write", folder / std::exchange(own_name_, {}), error);
-  }
+  std::unique_lock writing(writing_);
+  if (own_name_.empty()) own_name_ = fmt::format("{:08x}{}", std::random_device()(), kLog);
+  const fs::path file = folder / own_name_;
+  const auto fail = [&](int error) {  // with `writing` held
+    if (own_name_ == file.filename()) own_name_.clear();
+    return FileError("write", file, error);
+  };
+  const Descriptor log(open_file(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644));
+  if (!log || ::write(log.get(), lines.data(), lines.size()) != std::ssize(lines))
+    throw fail(errno);
+  const uint64_t ours = ++written_;
+  writing.unlock();
+
+  const std::scoped_lock syncing(syncing_);
+  uint64_t& synced = synced_[file];
+  if (synced >= ours && synced != kFailed) return;
+  const uint64_t covered = written_;
+  int error = synced == kFailed ? EIO : ::fdatasync(log.get()) != 0 ? errno : 0;
+  if (!error && synced == 0 && ::fsync(Descriptor(open_file(folder.c_str(), O_RDONLY)).get()) != 0)
+    error = errno == EINVAL ? 0 : errno;
+  synced = error ? kFailed : covered;
+  if (!error) return;
+  writing.lock();
+  throw fail(error);
 }
 
 std::vector<std::string> Logs::news_in(const fs::path& log, const study::Trust& trust) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <chrono>
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -24,15 +25,19 @@ constexpr char kResultLists[] = ".quorra-results";
 // append for several.
 class Logs {
  public:
-  // They are on the disk when it returns.
+  // They are on the disk when it returns. Any thread may call it.
   void append(const std::filesystem::path& folder, const std::string& lines);
   // The whole lines that it has not yet given. Only one thread at a time may call this.
   // None unless it is a file of a user whom `trust` has.
   std::vector<std::string> news_in(const std::filesystem::path& log, const study::Trust& trust);
 
  private:
-  std::mutex appending_;
+  static constexpr uint64_t kFailed = UINT64_MAX;  // a second sync would not report the loss
+
+  std::mutex writing_, syncing_;
   std::string own_name_;
+  std::atomic<uint64_t> written_ = 0;                 // appends, to all the files
+  std::map<std::filesystem::path, uint64_t> synced_;  // how many of those, for each file
   std::map<std::filesystem::path, size_t> read_bytes_;
 };
 

@@ -177,7 +177,7 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
       results_(study_, study_dir_, credentials_),
       stock_(study_dir_, study_.runs.scheduler != study::SchedulerKind::kLocal,
              [this] { return unreleased_trees(); }),
-      collector_(study_dir_, study_.home, results_, stock_, study_.runs.remove_work_dirs),
+      collector_(study_dir_, study_.home, results_, stock_, study_.runs.remove_work_dirs, at_once()),
       room_(study_dir_ / study::Entry::kRuns,
             at_once() - std::min(at_once(), collector_.expected().size())) {
   own_program();  // before an upgrade can replace it
