@@ -214,8 +214,8 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
   follow_the_ledger();
 }
 
-// A slow file system then keeps them all waiting at once. Empty if they must be prepared one by one,
-// as the first are, so that a mistake in the study is met before much has been made.
+// A slow file system then keeps them all waiting at once. Empty if they must be prepared one by
+// one, as the first are, so that a mistake in the study is met before much has been made.
 std::vector<std::future<JobSpec>> Launcher::prepare_side_by_side(
     std::span<const protocol::Attempt> attempts) {
   if (watched_.empty() || !workspace_.prepares_side_by_side()) return {};

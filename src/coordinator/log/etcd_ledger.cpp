@@ -17,7 +17,8 @@ constexpr Duration kRetryPause = 50ms;
 constexpr uint64_t kPageEntries = 100;
 // A larger excerpt is kept apart and read by itself, so that no page has more than some megabytes.
 constexpr size_t kMostBytesInPage = 8 << 10;
-// A still larger one is put there beforehand, without conditions, which etcd parses in half the time.
+// A still larger one is put there beforehand, without conditions, which etcd parses in half the
+// time.
 constexpr size_t kMostBytesWithHead = 128 << 10;
 
 constexpr uint64_t kLeastPartBytes = 1000;
@@ -170,12 +171,12 @@ void EtcdLedger::transact_until_answered(MetaStore::Transaction transaction,
 }
 
 void EtcdLedger::put_until_answered(const MetaStore::Put& put, const Task& done) {
-  store_.transact(
-      {.puts = {put}, .repeatable = true},
-      lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
-        if (result) return done();
-        loop_.after(kRetryPause, lifetime_.guard([=, this] { put_until_answered(put, done); }));
-      }));
+  store_.transact({.puts = {put}, .repeatable = true},
+                  lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
+                    if (result) return done();
+                    loop_.after(kRetryPause,
+                                lifetime_.guard([=, this] { put_until_answered(put, done); }));
+                  }));
 }
 
 void EtcdLedger::confirm(Task done) {

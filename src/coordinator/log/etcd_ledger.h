@@ -12,8 +12,9 @@ namespace quorra::coordinator {
 using EtcdValues = std::map<std::string, std::string>;
 
 // The ledger's copy in etcd, as one leader sees it. Every change of the ledger is conditional on
-// the leader key still being this leader's, and is repeated until it is answered. If that key, or the ledger's
-// head, turns out to have changed, `deposed` is called instead of `done`. One write at a time.
+// the leader key still being this leader's, and is repeated until it is answered. If that key, or
+// the ledger's head, turns out to have changed, `deposed` is called instead of `done`. One write at
+// a time.
 class EtcdLedger {
  public:
   // Leaves room in etcd's requests for the encoding.

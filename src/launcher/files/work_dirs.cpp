@@ -177,7 +177,8 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
       results_(study_, study_dir_, credentials_),
       stock_(study_dir_, study_.runs.scheduler != study::SchedulerKind::kLocal,
              [this] { return unreleased_trees(); }),
-      collector_(study_dir_, study_.home, results_, stock_, study_.runs.remove_work_dirs, at_once()),
+      collector_(study_dir_, study_.home, results_, stock_, study_.runs.remove_work_dirs,
+                 at_once()),
       room_(study_dir_ / study::Entry::kRuns,
             at_once() - std::min(at_once(), collector_.expected().size())) {
   own_program();  // before an upgrade can replace it
@@ -400,13 +401,16 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   if (tree.uncopied.awaits_visits) study::await_a_visit(work_dir(id));
   const auto took = LauncherClock::now() - began;
   turn.lock();
-  took_to_prepare_ = took;
-  if (took_to_prepare_ > kTimeToPrepare) {
+  // One that was merely kept from its core says little about the next.
+  took_to_prepare_ = took < took_to_prepare_ || took > kTimeToPrepare / 8
+                         ? took
+                         : took_to_prepare_ + (took - took_to_prepare_) / 8;
+  if (took > kTimeToPrepare) {
     spdlog::info(
         "run {}: copying its inputs took {:.1f} s. What the runs only read can be named as "
         "{{home}}/..., "
         "and is then not copied",
-        id.run, std::chrono::duration<double>(took_to_prepare_).count());
+        id.run, std::chrono::duration<double>(took).count());
   }
   return spec;
 } catch (const fs::filesystem_error& error) {

@@ -42,7 +42,8 @@ Json range_of(const std::string& prefix) {
 Json comparison(const MetaStore::Expectation& expectation, const std::string& prefix) {
   const std::string key = to_base64(prefix + expectation.key);
   if (!expectation.value) return {{"key", key}, {"target", "VERSION"}, {"version", 0}};
-  return {{"key", key}, {"target", "VALUE"}, {"value", to_base64(packed_value(*expectation.value))}};
+  return {
+      {"key", key}, {"target", "VALUE"}, {"value", to_base64(packed_value(*expectation.value))}};
 }
 
 }  // namespace
