@@ -47,7 +47,7 @@ Runs that send every step held, but for the mended solver and the trial below. T
 |---|---|
 | saved, sent a last output or a field of one step, and finished | It has not reached [the end that it gave](runs-of-any-length.md#the-run-must-say-where-it-ends), so it is a pause, and earns a free job. We first counted the sends since the save, which missed the last row, and cost a storm that truly ended on a save one more job. |
 | did not resume, but sent its initial state first, or began its clock anew | If the folder has its files, sends 1, 2, 4, 8 and so on must be as before. A digest of every send would cost a write to a shared disk each time. |
-| loaded a later checkpoint than `resume()` had chosen | Its first interval may not be twice the earlier attempt's. To demand the same time would refuse adaptive time steps. |
+| loaded a later checkpoint than `resume()` had chosen | Its first interval may not be twice the earlier attempt's. To demand the same time would refuse adaptive time steps. [Two cases are let through](bugs/sound-continuations-begin-again.md). |
 | kept its checkpoint elsewhere | The fresh folder had lost the note that refused it. That note now stays. |
 | was fed, and wrote over its earlier output | The feed notes the first two frames before each job. |
 | was fed, and copied a trial's output to its folder | A file that is older than the folder is not sent, if the file system says when that was made. |

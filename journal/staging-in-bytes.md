@@ -54,3 +54,11 @@ It has not been measured on real servers.
 
 The same ignorance meets `client_memory`, because an attempt is declared unbuffered when it is admitted. So only the fields that are not binned decide that. If the codes might take a run over its memory,
 the library opens an empty spill file, and writes to it only once they have.
+
+With no disk, such a run first kept the rest in memory. It now begins again as an unbuffered attempt, and leaves a note so that later runs without a disk begin that way. So only the runs that are under way then are wasted. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Be unbuffered whenever the worst case would not fit | Only as many runs as the ranks have slots could run at once, although most codes take a tenth of the worst case. |
+| Drop what has been sent, without telling the leader | A run keeps a slot that it has. Two runs could each hold one rank's last slot, and wait for the other's for ever. |
+| Let the leader make a live attempt unbuffered | That would waste nothing, but needs a new kind of entry in the ledger. |

@@ -175,6 +175,8 @@ QUORRA_API quorra_status quorra_save(quorra_run* run, int64_t checkpoint, const 
 /* Collective. Takes up what an earlier attempt saved, as if this one had sent it. Call it before
  * any send, and after attaching the same ids on every rank and place. `*found`, unless NULL,
  * becomes the checkpoint from which the solver must go on; or -1, if QUORRA_NEWEST found none.
+ * If it found one, load that, and call this again with the number in what was loaded. Otherwise a
+ * first time step that is longer than before may be taken for sends that are missing.
  * QUORRA_BAD_INPUT if the save is missing or damaged, or is of another run, study or model. */
 QUORRA_API quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, const char* folder,
                                        int64_t* found);

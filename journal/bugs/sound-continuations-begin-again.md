@@ -9,11 +9,12 @@
 | A solver that does not repeat to the bit was stopped in its first checkpoint, and lost an attempt. | One that has loaded that file, and begun its clock anew, makes the same calls. | It still begins afresh, but a run's first fresh start is not charged. An unsound solver gets one more try. | `test_a_stop_in_the_first_checkpoint_costs_no_attempt` |
 | A solver that sends once, by time, was refused for 10.000001 after 10. | Lone times were compared exactly. | They may differ by round-off. | `test_a_run_of_one_send_may_be_tried_again` |
 | It was also refused for 11 after 10, though it had given each as its end. | Every first time was noted, for later attempts to be held to. | One that reaches both that end and the last step is a whole run, and is not noted. | The same |
+| A run began afresh, because its first time step after `resume()` was twice the killed attempt's. | A solver that has loaded a later checkpoint makes the same calls, and its run lacks some sends. | It is refused only if a missing send could change a map: if another field is made from it, or a map's time lies in the gap. The solver can also settle the doubt, by calling `resume` again with the number that it loaded. | `test_a_kill_costs_only_the_steps_since_the_checkpoint`, and two in `test_continued_runs.py` |
 
 **Still open.** In both cases, an unsound solver leaves the very same evidence. To let the sound one go on would let that one count.
 
-- A solver saves at time 10, sends 10.5 and is killed. It lets `resume` choose, and sends 11. So does one that has loaded a checkpoint of 10.5, whose peak is then lost.
-  Telling `resume` which was loaded avoids it, and the first fresh start costs no attempt. See `test_a_kill_costs_only_the_steps_since_the_checkpoint`.
+- A solver that has a peak saves at time 10, sends 10.5 and is killed. It lets `resume` choose, and sends 11. So does one that has loaded a checkpoint of 10.5, whose peak is then lost.
+  Telling `resume` which was loaded avoids it, and the first fresh start costs no attempt. See `test_a_longer_step_is_refused_whatever_the_restart_folder_holds`.
   We let it go on if its files in the restart folder had changed for that save, and not since, and took that out again. A review of the change showed that a log, written once in each job,
   passes for a checkpoint that is kept elsewhere. A run then counted with a peak of 1 for 9. See `test_a_log_in_the_restart_folder_does_not_excuse_a_gap`.
 - A solver's only send is later than an earlier attempt's by more than round-off, and that attempt had given no end, or one before the last step. So is that of a job which sends once and has not resumed.

@@ -20,7 +20,7 @@ struct AttachConfig {
   std::string notify;        // where the FinishNotice goes, or empty
   uint32_t claim_token = 0;  // of attempt.claim
   bool over_memory = false;  // the run must be spilled, or else be unbuffered
-  // Only its codes can take it over, so it is spilled only if they do, and is never unbuffered.
+  // Only its codes can take it over, so it is spilled only if they do.
   bool may_yet_fit = false;
   std::string timeline;
   std::string model;  // see study::kModelVariable

@@ -132,21 +132,56 @@ void RunWriter::refuse_as_unresumed(std::string_view did, Send send) {
 }
 
 // A solver that is killed between its own checkpoint and the save has a later one than resume's.
+// Its first interval then looks just like a longer time step. So it is refused only if a send that
+// is missing could change a map.
 void RunWriter::check_goes_on_as_before(Send send) {
   const std::optional<When>& last = step_order_->last_sent(send.source);
   if (!last) return;
-  const auto [save, was_left_to_us] = *std::exchange(fork_, std::nullopt);
-  const fs::path note = note_in(saves_folder_, fmt::format("{}.next-{}", save.stem(), send.source));
   const DefaultArithmetic arithmetic;
-  const double interval = *send.when.time - last->time.value();
-  const std::optional<double> earlier = read_note<double>(note);
-  if (!earlier) return write_note(note, interval);
-  if (!was_left_to_us || interval < kLongestStretch * *earlier) return;
-  throw UserError(fmt::format(
-      "it went on from checkpoint {} with {}, where an earlier attempt sent time {}. Load the "
-      "checkpoint that resume returns, or tell resume which was loaded{}",
-      save.checkpoint, step_order_->describe(send), *last->time + *earlier,
-      ask_for_fresh_start(saves_folder_)));
+  if (const auto fork = std::exchange(fork_, std::nullopt)) {
+    const auto& [save, was_left_to_us] = *fork;
+    const fs::path note =
+        note_in(saves_folder_, fmt::format("{}.next-{}", save.stem(), send.source));
+    const double interval = send.when.time.value() - last->time.value();
+    const std::optional<double> earlier = read_note<double>(note);
+    if (!earlier) return write_note(note, interval);
+    if (!was_left_to_us || interval < kLongestStretch * *earlier) return;
+    gap_.text = fmt::format(
+        "it went on from checkpoint {} with {}, where an earlier attempt sent time {}. Load the "
+        "checkpoint that resume returns, and then call resume again with the number that was "
+        "loaded",
+        save.checkpoint, step_order_->describe(send), *last->time + *earlier);
+    for (uint32_t source = 0; source < layout().sources.size(); ++source) {
+      if (layout().sources[source].is_sent()) gap_.sources.insert(source);
+    }
+  }
+  if (gap_.sources.erase(send.source) &&
+      workings_->needs_sends_before(send.source, *send.when.time))
+    throw UserError(gap_.text + ask_for_fresh_start(saves_folder_));
+}
+
+void RunWriter::check_gap_is_behind() {
+  for (const uint32_t source : gap_.sources) {
+    const std::optional<When>& last = step_order_->last_sent(source);
+    const bool is_counted = last && !last->time && !layout().sources[source].may_end_early();
+    if (!is_counted && workings_->needs_sends_before(source, INFINITY))
+      throw UserError(gap_.text + ask_for_fresh_start(saves_folder_));
+  }
+}
+
+// The solver has loaded the checkpoint that resume chose, and says which that was.
+void RunWriter::confirm_resume(int64_t checkpoint) {
+  const SolverGroup::Agreement numbers = group_.agree({}, checkpoint);
+  const int64_t chosen = fork_.value().first.checkpoint;
+  fork_->second = false;
+  if (numbers.lowest_call == chosen && numbers.highest_call == chosen) return;
+  const int64_t other = numbers.lowest_call == chosen ? numbers.highest_call : numbers.lowest_call;
+  throw SharedFailure{
+      {QUORRA_BAD_INPUT,
+       other < 0 ? "it resumed twice. The second time, give the checkpoint that was loaded"
+                 : fmt::format("it loaded checkpoint {}, where resume had chosen {}. Load the one "
+                               "that resume returns{}",
+                               other, chosen, ask_for_fresh_start(saves_folder_))}};
 }
 
 // A solver reaches finish in the same way whatever made it leave its loop, so that proves nothing.

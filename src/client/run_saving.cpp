@@ -45,6 +45,7 @@ void RunWriter::write_save(int64_t checkpoint) {
           "to. Set QUORRA_SPILL_DIR");
     }
     keep_to_saved_meshes();
+    check_gap_is_behind();
     // What is saved will count under an attempt whose own inputs may be sound.
     if (config_.attempt.claim != 0)
       study::check_code_was_recorded(config_.dir, work_dir(), config_.claim_token, modules_,

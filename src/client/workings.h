@@ -44,6 +44,8 @@ class Workings {
   // As they were when the run first needed them.
   const TimesOfSources& times();
 
+  // Whether a map could depend on a send of this source between its last and `time`.
+  bool needs_sends_before(uint32_t source, double time) const;
   // Layout::kept_as(), without the search.
   std::optional<uint32_t> kept_as(uint32_t source) const { return nodes_[source].field; }
   // What it has used of a study's times and meshes. They can be edited, so runs must agree on them.

@@ -62,7 +62,31 @@ def test_codes_are_spilled_only_if_they_do_not_fit_and_can_always_be_sent_again(
     assert_holds(cluster, "depth", [depth(step) for step in range(STEPS)])
 
 
-def test_codes_that_do_not_fit_and_have_no_disk_stay_in_memory_and_the_log_says_so(
+def test_codes_that_do_not_fit_and_have_no_disk_are_sent_as_they_come_by_a_free_attempt(
+    make_cluster: MakeCluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    capfd: pytest.CaptureFixture[str],
+) -> None:
+    monkeypatch.setenv("QUORRA_SPILL_DIR", str(tmp_path / "missing"))
+    cluster = make_cluster(study() | {"runs": {"max_attempts": 1}}).up()
+    sent = []
+
+    def play() -> None:
+        with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=0, memory=100_000) as run:
+            for step in range(STEPS):
+                run.send("depth", step, depth(step))
+                sent.append(step)
+
+    with pytest.raises(quorra.QuorraError, match="outgrown runs.client_memory"):
+        play()
+    assert len(sent) < STEPS / 2
+    play()
+    assert "stays in memory" not in capfd.readouterr().err
+    assert_holds(cluster, "depth", [depth(step) for step in range(STEPS)])
+
+
+def test_they_stay_in_memory_if_the_next_attempt_cannot_be_told_and_the_log_says_so(
     make_cluster: MakeCluster,
     tmp_path: Path,
     monkeypatch: pytest.MonkeyPatch,
@@ -71,6 +95,9 @@ def test_codes_that_do_not_fit_and_have_no_disk_stay_in_memory_and_the_log_says_
     monkeypatch.setenv("QUORRA_SPILL_DIR", str(tmp_path / "missing"))
     cluster = make_cluster(study()).up()
     with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=0, memory=1) as run:
+        (cluster.dir / "logs" / "codes-exceeded-1-bytes-on-1-ranks" / "in-the-way").mkdir(
+            parents=True
+        )
         for step in range(STEPS):
             run.send("depth", step, depth(step))
     assert "Set QUORRA_SPILL_DIR. The rest of this run stays in memory" in capfd.readouterr().err

@@ -3,7 +3,7 @@
 import os
 import sys
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
 import numpy as np
 import pytest
@@ -219,6 +219,48 @@ def test_a_longer_step_is_refused_whatever_the_restart_folder_holds(
     assert run.resume() == 1
     with pytest.raises(quorra.BadInput, match="went on from checkpoint 1"):
         run.send_at("depth", 1, values)
+
+
+def resumed_after_a_short_step(cluster: Cluster, fields: list[str]) -> quorra.Run:
+    """An attempt saves at the time 0, sends 0.25 and is killed. The next has just resumed."""
+    run = quorra.attach([0, 1], dir=cluster.dir, run=0)
+    run.resume(folder=cluster.home)
+    for field in fields:
+        run.send_at(field, 0, [0, 0])
+    run.save(1)
+    run.send_at(fields[0], 0.25, [1, 1])
+    run.abandon("it was killed")
+    run = quorra.attach([0, 1], dir=cluster.dir, run=0)
+    assert run.resume(folder=cluster.home) == 1
+    return run
+
+
+def test_a_longer_step_is_taken_from_a_solver_that_says_what_it_loaded(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(STUDY | {"cells": 2}).up()
+    with resumed_after_a_short_step(cluster, ["depth"]) as run:
+        assert run.resume(1) == 1
+        for now in range(1, 12):
+            run.send_at("depth", now, [now, now])
+    assert quorra.open(cluster.dir).peak_max.values.ravel().tolist() == [11, 11]
+
+
+@pytest.mark.parametrize(
+    "call, refusal",
+    [
+        (lambda run: run.resume(2), "loaded checkpoint 2, where resume had chosen 1"),
+        (lambda run: run.send_at("depth", 1.5, [1, 1]), "went on from checkpoint 1"),
+        (lambda run: [run.send_at(f, t, [1, 1]) for f, t in [("depth", 1), ("u", 1.5)]], "went on"),
+        (lambda run: [run.send_at("depth", 1, [1, 1]), run.save(2)], "went on"),
+    ],
+)
+def test_a_gap_is_refused_if_a_map_of_any_field_could_lie_in_it(
+    make_cluster: MakeCluster, call: Callable[[quorra.Run], object], refusal: str
+) -> None:
+    cluster = make_cluster(STUDY | {"cells": 2, "fields": {"depth": {}, "u": {}}}).up()
+    with pytest.raises(quorra.BadInput, match=refusal):
+        call(resumed_after_a_short_step(cluster, ["depth", "u"]))
 
 
 LOADS_ITS_NEWEST = """

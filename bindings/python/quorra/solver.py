@@ -256,6 +256,8 @@ class Run:
         """Takes up an earlier attempt's save, by default its newest. Collective, before any send.
 
         Returns the checkpoint from which the solver must go on, or None if there is no newest.
+        If the choice was left to it, call it again with the number in the checkpoint once that is
+        loaded, so that a longer first time step is not taken for sends that are missing.
         """
         number = -1 if checkpoint is None else _within(checkpoint, 2**63, "checkpoint")
         found = ctypes.c_int64()

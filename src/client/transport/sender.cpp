@@ -42,7 +42,10 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       dropper_(loop, [this] { drop_surplus(); }),
       watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
   QUORRA_CHECK(!options_.spill || !options_.keep_bytes);
-  if (options_.spill) spiller_.emplace(loop, retention_, *options_.spill);
+  if (std::optional<Spiller::Options> spill = options_.spill) {
+    if (!spill->file) spill->on_failed = std::bind_front(&Sender::do_without_disk, this);
+    spiller_.emplace(loop, retention_, *spill);
+  }
   route(routes);
 }
 
@@ -61,6 +64,15 @@ void Sender::add(std::vector<SlabValues> slabs) {
     stream.pump();
   }
   if (spiller_) spiller_->pump();
+}
+
+// Only the leader can promise a run room on every rank, and it does so at admission.
+void Sender::do_without_disk(const std::string& why) {
+  if (retention_.end() == layout_.slabs() || !options_.may_begin_again_unbuffered())
+    return options_.spill.value().on_failed(why);
+  give_up("its codes have outgrown runs.client_memory, and " + why +
+              ". It will be run again, and then send its values as it goes",
+          false);
 }
 
 // The ranks can give others the room that it turns out not to need. A run says so about ten times.

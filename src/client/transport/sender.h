@@ -27,6 +27,9 @@ class Sender {
     std::function<void(size_t bytes)> on_dropped;
     uint32_t concurrency = 0;                    // see Forecast
     std::optional<Spiller::Options> spill = {};  // never for an unbuffered attempt
+    // Asked if the spill is needed and has no file. If it sees to it that the run's next attempt is
+    // unbuffered, this one is given up at no cost. Otherwise the spill has failed.
+    std::function<bool()> may_begin_again_unbuffered = [] { return false; };
   };
 
   // `layout` must outlive the sender. `routes` are those of the admission.
@@ -44,6 +47,7 @@ class Sender {
 
  private:
   void route(const wire::Routes& routes);
+  void do_without_disk(const std::string& why);
   void follow_forecast();
   bool has_shrunk_enough();
   void open_streams();
