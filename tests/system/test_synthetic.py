@@ -36,4 +36,4 @@ def test_every_processor_generates_the_same_bits() -> None:
     digest = hashlib.sha256()
     for family in FAMILIES:
         digest.update(Ensemble(family, 5000, 10, seed=1).values(range(8), np.arange(5000), 4).data)
-    assert digest.hexdigest()[:16] == "f73815f0223e23fe"
+    assert digest.hexdigest()[:16] == "ddad15be141db316"

@@ -65,6 +65,15 @@ constexpr float polynomial(float x, float sum, Rest... rest) {
 // For |x| under 2^22.
 constexpr float nearest_integer(float x) { return (x + 0x1.8p23f) - 0x1.8p23f; }
 
+// How far `count` is into a cycle of `period`, from -0.5 to 0.5.
+constexpr float turns(uint32_t count, uint32_t period) {
+  return static_cast<float>(static_cast<int32_t>(count * (UINT32_MAX / period))) * 0x1p-32f;
+}
+template <uint32_t kPeriod>
+constexpr float turns(uint32_t count) {
+  return turns(count, kPeriod);
+}
+
 // sin(2 pi turns), to about 0.001.
 inline float sine(float turns) {
   const float t = 2 * (turns - nearest_integer(turns));

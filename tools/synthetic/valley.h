@@ -18,12 +18,6 @@ struct Event {
   float right_bank;
 };
 
-// How far `count` is into a cycle of `kPeriod`, from -0.5 to 0.5.
-template <uint32_t kPeriod>
-constexpr float turns(uint32_t count) {
-  return static_cast<float>(static_cast<int32_t>(count * (UINT32_MAX / kPeriod))) * 0x1p-32f;
-}
-
 // Each place mixes the two banks' draws by an angle, which keeps the sum standard normal and ranks
 // the runs differently. `ripple`, from 0 to 1, shifts that angle a little for each single value.
 inline float severity(uint32_t cell, uint32_t step, Event event, float ripple) {
