@@ -34,15 +34,6 @@ bool convert(const float* in, float* out, size_t count, Stores stores = Stores::
 bool convert(const double* in, double* out, size_t count, Stores stores = Stores::kCached);
 bool convert(const float* in, double* out, size_t count, Stores stores = Stores::kCached);
 
-// Brings memory into the cache in order, which is quicker than missing it line by line. It does
-// nothing if so much would not stay there.
-inline void fetch_for_random_use(const void* start, size_t bytes) {
-  constexpr size_t kMostFetched = 1 << 20, kLine = 64;
-  constexpr int kForReading = 0, kSecondLevel = 2;
-  for (size_t at = 0; bytes <= kMostFetched && at < bytes; at += kLine)
-    __builtin_prefetch(static_cast<const char*>(start) + at, kForReading, kSecondLevel);
-}
-
 // Sets each out[i] to in[sources[i]].
 void gather(const float* in, const uint32_t* sources, float* out, size_t count, Stores stores);
 void gather(const double* in, const uint32_t* sources, double* out, size_t count, Stores stores);

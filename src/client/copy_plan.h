@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "client/convert.h"
-#include "platform/base/bytes.h"
 
 namespace quorra::client {
 
@@ -28,8 +27,6 @@ class CopyPlan {
     }
   };
   static constexpr Part kWhole{0, UINT32_MAX};
-  // Fewer consecutive elements move one by one.
-  static constexpr uint32_t kShortestSpan = 32;
 
   // `places` is the length of the destination. Each place may be written at most once.
   explicit CopyPlan(size_t places = 0) : places_(places) {}
@@ -38,6 +35,7 @@ class CopyPlan {
     if (count >= kShortestSpan) return spans_.push_back({from, to, count});
     if (sources_.empty()) sources_.assign(places_, kNoSource);
     for (uint32_t i = 0; i < count; ++i) sources_[to + i] = from + i;
+    scattered_ += count;
   }
 
   // Call once, after the last add().
@@ -51,6 +49,9 @@ class CopyPlan {
       row = end;
     }
   }
+
+  // How many elements move one by one.
+  size_t scattered() const { return scattered_; }
 
   // False if one of the values does not fit in a To. Call it under a DefaultArithmetic.
   template <class From, class To>
@@ -85,13 +86,6 @@ class CopyPlan {
     }
   }
 
-  // What a call for as many places after `part` will read of the plan itself.
-  ByteView plan_after(Part part) const {
-    const std::span rest =
-        std::span(sources_).subspan(std::min<size_t>(part.to + part.count, sources_.size()));
-    return std::as_bytes(rest.first(std::min<size_t>(part.count, rest.size())));
-  }
-
   // Which elements all of `part` comes from, if they are consecutive: the index of the first.
   std::optional<uint32_t> source_of(Part part) const {
     const std::span spans = touching(spans_, part);
@@ -100,6 +94,7 @@ class CopyPlan {
   }
 
  private:
+  static constexpr uint32_t kShortestSpan = 32;
   static constexpr uint32_t kBatch = 1024;
   static constexpr uint32_t kNoSource = UINT32_MAX;
 
@@ -115,6 +110,7 @@ class CopyPlan {
   }
 
   size_t places_;
+  size_t scattered_ = 0;
   std::vector<Span> spans_;
   std::vector<uint32_t> sources_;  // for each place; empty if there are only spans
   std::vector<Part> rows_;         // the places that have sources

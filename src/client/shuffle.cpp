@@ -52,8 +52,7 @@ Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place
     stretches_ = cut_into_stretches(place_, blocks, self, cell_ids);
     mine = plan_outgoing(piece_extents);
   });
-  const bool keeps_all = piece_extents[self].size == stretches_.size();
-  exchanges_ = !group.agree(failure, 0, keeps_all).ready;
+  exchanges_ = !group.agree(failure, 0, out_.empty()).ready;
 
   const auto own = std::span(mine).subspan(piece_extents[self].offset, piece_extents[self].size);
   const std::vector<Piece> theirs =
@@ -72,7 +71,9 @@ Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place
       present_ = PresentCells(place_.cells_in(blocks.of(self)));
     }
     plan_incoming(pieces_by_rank);
-    plan_packing();
+    if (own_.scattered() + outgoing_.scattered() > value_count_ / 2) {
+      converted_ = Buffer::allocate(value_count_ * layout.widest_value_bytes());
+    }
   }));
   footprint_.cells = place_.cells;
   if (!takes_footprints) return;
@@ -85,11 +86,22 @@ Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place
 std::vector<Piece> Shuffle::plan_outgoing(Extents& piece_extents) {
   for (const Stretch& stretch : stretches_) {
     ++piece_extents[stretch.sender].size;
-    out_extents_[stretch.sender].size += stretch.piece.count;
+    if (stretch.sender != group_.rank()) out_extents_[stretch.sender].size += stretch.piece.count;
   }
   std::vector<Piece> pieces(line_up(piece_extents));
+  const size_t leaving = line_up(out_extents_);
+  out_ = Buffer::allocate(leaving * layout_.widest_value_bytes());
+  outgoing_ = CopyPlan(leaving);
+
   Extents next_piece = piece_extents;
-  for (const auto& [index, sender, piece] : stretches_) pieces[next_piece[sender].offset++] = piece;
+  Extents next_value = out_extents_;
+  for (const auto& [index, sender, piece] : stretches_) {
+    pieces[next_piece[sender].offset++] = piece;
+    if (sender == group_.rank()) continue;
+    outgoing_.add(index, static_cast<uint32_t>(next_value[sender].offset), piece.count);
+    next_value[sender].offset += piece.count;
+  }
+  outgoing_.finish();
   return pieces;
 }
 
@@ -132,41 +144,14 @@ void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_ra
     }
     incoming_.finish();
   }
-}
 
-void Shuffle::plan_packing() {
-  const int self = group_.rank();
-  size_t scattered = 0;
-  for (const Stretch& stretch : stretches_)
-    scattered += stretch.piece.count < CopyPlan::kShortestSpan ? stretch.piece.count : 0;
-  const bool is_scattered = scattered > value_count_ / 2;
-  const bool deals = is_scattered && (!in_place_ || in_extents_[self].size == 0);
-  const size_t width = layout_.widest_value_bytes();
-  if (!deals) out_extents_[self].size = 0;
-  const auto leaving = static_cast<uint32_t>(line_up(out_extents_));
-  out_ = Buffer::allocate((leaving + deals) * width);
-
-  Extents next = out_extents_;
-  const auto take_place = [&next](const Stretch& stretch) {
-    size_t& offset = next[stretch.sender].offset;
-    return static_cast<uint32_t>(std::exchange(offset, offset + stretch.piece.count));
-  };
-  if (deals) {
-    dealt_ = DealPlan(value_count_, leaving);
-    for (const Stretch& one : stretches_) dealt_.add(one.index, take_place(one), one.piece.count);
-    return;
+  own_ = CopyPlan(in_place_ ? cells : in_extents_[self].size);
+  uint32_t filled = 0;
+  for (const auto& [index, sender, piece] : stretches_) {
+    if (sender != self) continue;
+    own_.add(index, in_place_ ? present_.position_of(piece.offset) : filled, piece.count);
+    filled += piece.count;
   }
-  if (is_scattered) converted_ = Buffer::allocate(value_count_ * width);
-  outgoing_ = CopyPlan(leaving);
-  own_ = CopyPlan(in_place_ ? block_cells() : in_extents_[self].size);
-  next[self].offset = 0;
-  for (const Stretch& one : stretches_) {
-    const bool is_own = one.sender == self;
-    const uint32_t to =
-        is_own && in_place_ ? present_.position_of(one.piece.offset) : take_place(one);
-    (is_own ? own_ : outgoing_).add(one.index, to, one.piece.count);
-  }
-  outgoing_.finish();
   own_.finish();
 }
 

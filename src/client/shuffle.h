@@ -3,7 +3,6 @@
 #include <atomic>
 
 #include "client/copy_plan.h"
-#include "client/deal_plan.h"
 #include "client/footprint.h"
 
 namespace quorra::client {
@@ -41,11 +40,7 @@ class Shuffle {
     const DefaultArithmetic arithmetic;
     To* const own = in_place_ ? block : values_in<To>(in_) + in_extents_[group_.rank()].offset;
     const Stores stores = in_place_ ? to_block : Stores::kCached;
-    if (!dealt_.empty()) {
-      if (!dealt_.apply(values, values_in<To>(out_))) return find_bad<To>(values);
-      const auto [offset, size] = out_extents_[group_.rank()];
-      std::copy_n(values_in<To>(out_) + offset, size, own);
-    } else if (convert_in_order<To>(values)) {
+    if (convert_in_order<To>(values)) {
       own_.copy(values_in<To>(converted_), own, stores);
       outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
     } else if (!own_.apply(values, own, stores) || !outgoing_.apply(values, values_in<To>(out_))) {
@@ -71,10 +66,8 @@ class Shuffle {
     const bool is_converted = convert_in_order<To>(values);
     std::atomic<bool> all_fit = true, rounded = arithmetic.has_rounded();
     const auto supply = [&](CopyPlan::Part part, To* room) -> ByteView {
-      if (is_converted) {
-        own_.copy(values_in<To>(converted_), room, Stores::kCached, part);
-        return own_.plan_after(part);
-      }
+      if (is_converted)
+        return own_.copy(values_in<To>(converted_), room, Stores::kCached, part), ByteView();
       const DefaultArithmetic apart_from_coding;  // which rounds too
       if (!own_.apply(values, room, Stores::kCached, part)) {
         all_fit = false;
@@ -85,7 +78,13 @@ class Shuffle {
       const std::optional<uint32_t> soon = own_.source_of({part.to + ahead, part.count});
       return soon ? std::as_bytes(std::span(values + *soon, part.count)) : ByteView();
     };
-    coded = code_from<To>(coder, coded.slab, supply);
+    coded = coder.code(coded.slab, [&](const SlabCoder::Shard& shard) {
+      uint32_t next = shard.first_cell;
+      shard.code_all(estimator::binned::Supplier([&](uint32_t count, std::byte* room) {
+        const CopyPlan::Part part{std::exchange(next, next + count), count};
+        return estimator::binned::Supply{room, supply(part, reinterpret_cast<To*>(room))};
+      }));
+    });
     rounded_ = rounded;
     return all_fit ? std::nullopt : find_bad<To>(values);
   }
@@ -130,35 +129,8 @@ class Shuffle {
     incoming_.copy(values_in<T>(in_), block, to_block);
   }
 
-  // Whether the block has every cell, and is gathered from a buffer after the exchange.
-  bool is_gathered() const { return !in_place_ && !has_outside(); }
-
-  // Collective. In place of complete(), if is_gathered(). pack() then needs no block either.
-  template <class T>
-  SlabValues complete_as_codes(SlabCoder& coder, SlabIndex slab) {
-    exchange(sizeof(T), in_.data());
-    fetch_for_random_use(in_.data(), block_cells() * sizeof(T));
-    const DefaultArithmetic arithmetic;
-    return code_from<T>(coder, slab, [this](CopyPlan::Part part, T* room) {
-      incoming_.copy(values_in<T>(in_), room, Stores::kCached, part);
-      return incoming_.plan_after(part);
-    });
-  }
-
  private:
   using Extents = std::vector<quorra_extent>;
-
-  // `supply` writes a part of the block to some room, and returns what it will read next.
-  template <class T>
-  static SlabValues code_from(SlabCoder& coder, SlabIndex slab, const auto& supply) {
-    return coder.code(slab, [&](const SlabCoder::Shard& shard) {
-      uint32_t next = shard.first_cell;
-      shard.code_all(estimator::binned::Supplier([&](uint32_t count, std::byte* room) {
-        const CopyPlan::Part part{std::exchange(next, next + count), count};
-        return estimator::binned::Supply{room, supply(part, reinterpret_cast<T*>(room))};
-      }));
-    });
-  }
 
   // Scattered values are best read in order, and then gathered from a copy that is in the cache.
   // That reads ghost cells too, so it is given up once any value does not fit.
@@ -186,7 +158,6 @@ class Shuffle {
   std::vector<Piece> plan_outgoing(Extents& piece_extents);
   std::vector<Piece> exchange_pieces(const std::vector<Piece>& pieces, Extents& piece_extents);
   void plan_incoming(std::span<const std::span<const Piece>> pieces_by_rank);
-  void plan_packing();
   void exchange(size_t value_bytes, void* in);
 
   SolverGroup& group_;
@@ -198,13 +169,12 @@ class Shuffle {
   PresentCells present_;
   Footprint footprint_;
   double outside_ = 0;
-  CopyPlan own_;       // from the solver's values to the block, or to in_
-  CopyPlan outgoing_;  // from the solver's values to out_
-  DealPlan dealt_;     // in place of those two, if most are scattered and none goes to the block
-  CopyPlan incoming_;  // from in_ to the block
+  CopyPlan own_;                      // from the solver's values to the block, or to in_
+  CopyPlan outgoing_;                 // from the solver's values to out_
+  CopyPlan incoming_;                 // from in_ to the block
   Extents out_extents_, in_extents_;  // in values, not bytes
   Buffer out_, in_;
-  Buffer converted_;  // this rank's values, if most are scattered and not dealt
+  Buffer converted_;  // this rank's values, if most are scattered
   bool rounded_ = false;
   bool exchanges_ = false;
   bool in_place_ = true;  // in_extents_ are in the block, and in_ is not needed
