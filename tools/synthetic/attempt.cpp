@@ -81,6 +81,9 @@ class Attempt {
     const double reading = seconds_on(CLOCK_THREAD_CPUTIME_ID) - returned;
     log_.solver_cpu_s -= returned - reading;
     if (log_.status != QUORRA_OK) log_.error = quorra_error();
+    // Ranks share cores here, so one that began on its next step would hold up those still in the
+    // call.
+    rank_.barrier();
     return log_.status == QUORRA_OK;
   }
 
