@@ -10,6 +10,7 @@ inline estimator::binned::Spec binned_spec(const Layout& layout, const Field& fi
   estimator::binned::Spec spec{
       field.error.value(), field.precision, dry_value(layout, field), {}, layout.spec_of(field)};
   if (spec.options.dry_mark) spec.exact.push_back(*spec.options.dry_mark);
+  if (field.never) spec.greatest = field.never->latest;
   return spec;
 }
 

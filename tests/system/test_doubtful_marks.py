@@ -36,6 +36,17 @@ def test_a_mark_whose_place_nothing_shows_is_asked_about_and_the_answer_holds(
     assert quorra.open(cluster.dir).x.item() == median
 
 
+@pytest.mark.parametrize("name", ["x", "stage"])
+def test_dry_ground_that_is_said_to_be_lowest_is_below_values_that_are_under_its_mark(
+    make_cluster: MakeCluster, name: str
+) -> None:
+    cluster = make_cluster(STUDY | {"fields": {name: {"missing": -1, "low_is_worse": False}}}).up()
+    for run, value in enumerate([-3, -2, np.nan]):
+        with quorra.attach([0], dir=cluster.dir, run=run) as writer:
+            writer.send(name, 0, [value])
+    assert quorra.open(cluster.dir)[name].item() == -3
+
+
 @pytest.mark.parametrize(
     "fields, is_asked",
     [

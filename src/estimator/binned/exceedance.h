@@ -16,8 +16,9 @@ class Exceedance {
     const KeyOf<Real> key = plan.threshold;
     place_ = scale.place_of(key);
     const Bin<Real> bin = scale.bin(place_);
-    const bool doubts = scale.is_exact(key) ? to_value<Real>(key) > threshold
-                                            : kNarrowed<Real> && plan.doubts(threshold);
+    const bool doubts = scale.is_exact(key) || key == scale.greatest()
+                            ? to_value<Real>(key) > threshold
+                            : kNarrowed<Real> && plan.doubts(threshold);
     const auto to_last = [&](KeyOf<Real> from) {
       return double{to_value<Real>(bin.last)} - to_value<Real>(from);
     };

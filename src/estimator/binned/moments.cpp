@@ -77,7 +77,8 @@ void MomentReader<Real>::choose_shares(uint32_t lane, double scale) {
         static_cast<float>(sum * (0.5 / Products<Real>::kShrink));
   }
   shares_->template solve<1>(sums_);
-  shares_->choose(0, *series_);
+  shares_->choose(0, *series_,
+                  std::sqrt(mean_square_reach_) * (reach_ / series_->deviation().front()));
 }
 
 template <class Real>
@@ -89,12 +90,6 @@ Reading<Real> MomentReader<Real>::read(const Statistic& statistic) const {
                          : statistic.kind == Kind::kDeviation ? std::sqrt(mean_square_reach_)
                                                               : 1;
     figures = figures_of(statistic, series_->rounded_by(share), has_shares_ ? &*shares_ : nullptr);
-  }
-  if (series_ && has_shares_ && statistic.kind == Kind::kSensitivity) {
-    // Bins that are wide for the series' spread hide so much of its variance, or add it.
-    const double ratio = reach_ / series_->deviation().front();
-    figures = moments::share_within(
-        figures.front(), figures.back() + std::min(mean_square_reach_ * ratio * ratio, 1.0));
   }
   Reading<Real> reading;
   for (size_t plane = 0; plane < kPlanes; ++plane)

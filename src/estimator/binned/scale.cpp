@@ -80,6 +80,7 @@ Scale<Real>::Scale(const Spec& spec)
       last_bin_(stretches_.last_binary + 1 +
                 ((kLargestKey<Real> - stretches_.binary_end) >> stretches_.shift)),
       dry_(key_of<Real>(spec.dry)),
+      greatest_(key_of<Real>(spec.greatest.value_or(INFINITY))),
       exact_{0, dry_} {
   for (const double value : spec.exact) exact_.push_back(key_of<Real>(value));
   std::ranges::sort(exact_);
@@ -150,6 +151,7 @@ Bin<Real> Scale<Real>::bin(Code code) const {
   Bin<Real> bin = unsplit(code - static_cast<Code>(passed) + splits_below_zero_);
   if (passed > 0) bin.first = std::max(bin.first, splits_[passed - 1] + 1);
   if (passed < splits_.size()) bin.last = std::min(bin.last, splits_[passed]);
+  if (bin.first <= greatest_) bin.last = std::min(bin.last, greatest_);
   return bin;
 }
 

@@ -57,6 +57,7 @@ class Scale {
   // This is then taken from every code.
   Key splits_below_zero() const { return splits_below_zero_; }
   Key dry() const { return dry_; }
+  Key greatest() const { return greatest_; }  // but for the dry value
 
   // The code that a value has unless it is dry. So the dry value's says where that ranks. This is
   // a search, for use outside loops: codes-inl.h codes a solver's values.
@@ -74,7 +75,7 @@ class Scale {
 
   Stretches<Real> stretches_;
   Key last_bin_;
-  Key dry_;
+  Key dry_, greatest_;
   std::vector<Key> exact_, splits_;
   std::vector<Code> codes_above_splits_;
   Key splits_below_zero_ = 0;

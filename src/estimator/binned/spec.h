@@ -22,6 +22,9 @@ struct Spec {
   // For the percentiles, the thresholds, the gauges, the sample, the moments and the inputs. Its
   // kind, its stated error and its scenarios are not used.
   EstimatorSpec options;
+  // No value but the dry one is greater, as no time is later than a run's last step. The bin that
+  // holds it is read as if it ended there. It changes no code.
+  std::optional<double> greatest;
 };
 
 }  // namespace quorra::estimator::binned

@@ -11,16 +11,13 @@
 namespace quorra::estimator::moments {
 
 // Indexed by Plane. The last is the margin: how far the other two are from the estimate, at most.
+// The upper end of a share's interval also has all that is unexplained.
 using Figures = std::array<double, 4>;
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 constexpr Figures kNoFigures = {kUnknown, kUnknown, kUnknown, kUnknown};
 
 inline Figures between(double estimate, double lower, double upper) {
   return {estimate, lower, upper, std::max(estimate - lower, upper - estimate)};
-}
-
-inline Figures share_within(double share, double margin) {
-  return {share, std::max(share - margin, 0.0), std::min(share + margin, 1.0), margin};
 }
 
 // One series. The bounds hold for certain, since no value was moved by more than `moved_`.
@@ -157,10 +154,11 @@ class TileShares {
     }
   }
 
-  // Turns to one series of the tile that was solved. It must vary.
-  void choose(size_t lane, const SeriesMoments& series) {
+  // Turns to one series of the tile that was solved. It must vary. `blur` is the root mean square
+  // of the most by which its values were moved, over their deviation.
+  void choose(size_t lane, const SeriesMoments& series, double blur = 0) {
     const double runs = fit_.runs;
-    lane_ = lane;
+    lane_ = lane, blur_ = blur;
     sum_of_squares_ = runs * series.scaled_variance();
     noise_ = std::max(sum_of_squares_ - explained_[lane], 0.0) / (runs - 1 - all_terms_);
     double whole = noise_;
@@ -177,9 +175,10 @@ class TileShares {
 
   Figures share(size_t input) const {
     const double share = shares_[input];
-    const double margin =
-        kLeastMargin + for_noise(input) + for_tails(input) + for_dependence(input);
-    return share_within(share, margin);
+    double margin = kLeastMargin + for_noise(input) + for_tails(input) + for_dependence(input);
+    if (blur_ > 0) margin += for_blur(share, margin);
+    return {share, std::max(share - margin, 0.0), std::min(share + unexplained_ + margin, 1.0),
+            margin};
   }
 
   Figures unexplained() const { return {unexplained_, kUnknown, kUnknown, kUnknown}; }
@@ -255,6 +254,20 @@ class TileShares {
     return unlisted + chance + std::max(distance(alone, noise_alone), distance(beyond, noise_));
   }
 
+  // A share is the squared cosine of an angle, which moved values can turn by asin(blur). They do
+  // so if the series has few distinct values, because its errors then follow the inputs too.
+  double for_blur(double share, double margin) const {
+    if (!(blur_ < 1)) return 1;
+    const auto rise = [this](double from) {
+      from = std::clamp(from, 0.0, 1.0);
+      if (1 - from <= blur_ * blur_) return 1 - from;
+      const double cosine = std::sqrt(from * (1 - blur_ * blur_)) + std::sqrt(1 - from) * blur_;
+      return cosine * cosine - from;
+    };
+    return std::max({blur_ * blur_, rise(1 - (share - margin)), rise(share + margin),
+                     rise(share + unexplained_ + margin)});
+  }
+
   // A row of kDegree weights, times the series' figures for one input's terms.
   double times(const double* weights, const OfTerms& figures, size_t input) const {
     double sum = 0;
@@ -281,6 +294,7 @@ class TileShares {
   Lanes<double> explained_;
   // Of the series.
   size_t lane_ = 0;
+  double blur_ = 0;
   std::array<double, kMostInputs> shares_{}, unseen_{};
   double sum_of_squares_ = 0, noise_ = 0, unexplained_ = 0, kurtosis_ = 0, unseen_in_inputs_ = 0;
 };

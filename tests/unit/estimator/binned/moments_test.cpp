@@ -167,6 +167,35 @@ TEST_P(BinnedSensitivity, FindsEachInputsShare) {
   }
 }
 
+// A response with few values has rounding errors that follow the inputs, and do not average out.
+TEST_P(BinnedSensitivity, HoldsTheTrueShareOfAResponseThatIsAFewStepsHigh) {
+  constexpr uint32_t kMany = 4000, kWide = 512;
+  const auto heights = [](uint32_t cell) {
+    return std::array{0.02 + 0.001 * (cell % 32), 0.004 * (cell / 32)};
+  };
+  CodedStudy study(with_moments({.error = {0.01}, .precision = GetParam()}, 2), kWide, 1);
+  Regressor regressor(std::vector<std::vector<Quantile>>(2));
+  for (uint32_t run = 0; run < kMany; ++run) {
+    study.add_run([&](uint32_t, uint32_t cell) {
+      return 1 + 0.0037 * cell + heights(cell)[0] * (uniform(run, 0) > 0.5) +
+             heights(cell)[1] * (uniform(run, 1) > 0.5);
+    });
+    regressor.add({{study.spec.options.inputs[0](run), study.spec.options.inputs[1](run)}});
+  }
+  const std::vector<double> map = study.map(
+      0, {.statistics = {{Kind::kSensitivity, 0}, {Kind::kUnexplained}, {Kind::kMainInput}},
+          .regression = regressor.regress().regression});
+  for (uint32_t cell = 0; cell < kWide; ++cell) {
+    const auto [first, second] = heights(cell);
+    const double exact = first * first / (first * first + second * second);
+    const auto figure = [&](size_t i, size_t plane) { return map[(4 * i + plane) * kWide + cell]; };
+    ASSERT_TRUE(figure(0, 1) <= exact && exact <= figure(0, 2)) << cell;
+    ASSERT_LE(figure(0, 0) - figure(0, 3), exact) << cell;
+    ASSERT_GE(figure(0, 0) + figure(1, 0) + figure(0, 3), exact) << cell;
+    ASSERT_TRUE(figure(2, 0) != 0 || figure(0, 1) > 0) << "the main input may be noise: " << cell;
+  }
+}
+
 TEST_P(BinnedSensitivity, HasTheSameBitsWheneverAndWhereverItIsCounted) {
   const auto bits = [](const std::vector<double>& map) {
     return checksum(std::as_bytes(std::span(map)));

@@ -360,5 +360,26 @@ TEST(Summaries, RefuseQuestionsThatMakeNoSense) {
     EXPECT_THROW(summaries->check(question, 10), UserError);
 }
 
+TEST(BinnedTimes, NoBoundOfATimeThatCameIsNeverAndTheChanceOfNeverIsExact) {
+  constexpr double kLatest = 119, kNever = 120;
+  for (const Precision precision : {Precision::kFloat32, Precision::kFloat64}) {
+    for (const ErrorInUnits error : {ErrorInUnits{1, 0.2}, ErrorInUnits{30}}) {
+      CodedStudy study({.error = error, .precision = precision, .dry = kNever, .greatest = kLatest},
+                       40, 1);
+      for (uint32_t run = 0; run < 4; ++run)
+        study.add_run([&](uint32_t, uint32_t cell) { return run == 0 ? kNever : kLatest - cell; });
+      const std::vector<double> map = study.map(
+          0,
+          {.statistics = {{Kind::kPercentile, 50}, {Kind::kExceedance, kLatest}}, .rounded = true});
+      for (uint32_t cell = 0; cell < study.cells; ++cell) {
+        const auto figure = [&](size_t layer) { return map[layer * study.cells + cell]; };
+        EXPECT_TRUE(figure(1) <= kLatest - cell && kLatest - cell <= figure(2));
+        EXPECT_LT(figure(2), kLatest + 0.001) << cell;
+        for (const size_t layer : {4, 5, 6}) EXPECT_EQ(figure(layer), 0.25) << cell;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace quorra::estimator::binned
