@@ -62,9 +62,9 @@ WeightedSeries<Real>::WeightedSeries(const MapQuestion& question, const Weightin
 }
 
 template <class Real>
-void WeightedSeries<Real>::assign(std::span<const Wet> wet, Key dry) {
+void WeightedSeries<Real>::assign(std::span<const Wet> wet, Key dry, double moved) {
   QUORRA_CHECK(wet.size() <= runs_with_weight_);
-  wet_ = wet, dry_ = dry;
+  wet_ = wet, dry_ = dry, moved_ = moved;
   sorted_.clear(), moments_.reset();
   Key low = wet.empty() ? dry : wet[0].key, high = low;
   for (const Wet& value : wet) low = std::min(low, value.key), high = std::max(high, value.key);
@@ -260,6 +260,7 @@ auto WeightedSeries<Real>::moment(Kind kind) -> Figures {
       1 / double(lightest_), reach * reach * reach * reach * runs_with_weight_ / double(counted_));
   const bool varies = low_ != high_ || (dry_weight_ > 0 && dry_ != low_);
   const double moved =
+      moved_ * kRoundUp<double> +
       4 * (std::numeric_limits<Real>::epsilon() * root_mean_square + by_weights * deviation +
            (varies || low_ != 0 ? std::numeric_limits<Real>::denorm_min() : 0));
   if (kind == Kind::kMean) return within(mean, moved);

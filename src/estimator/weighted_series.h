@@ -27,8 +27,9 @@ class WeightedSeries {
   uint32_t runs_with_weight() const { return runs_with_weight_; }
 
   // The series has these values, each of another run that has weight, and `dry` in the rest. They
-  // must stay as they are while it is read.
-  void assign(std::span<const Wet> wet, Key dry);
+  // must stay as they are while it is read. The bounds of moments allow each value to be off by
+  // `moved`.
+  void assign(std::span<const Wet> wet, Key dry, double moved = 0);
 
   // For one of the question's statistics that needs no sensitivity. NaN if no run has weight.
   Figures read(const Statistic& statistic);
@@ -70,6 +71,7 @@ class WeightedSeries {
   std::span<const Wet> wet_;
   Key dry_ = 0, low_ = 0, high_ = 0;
   Weight dry_weight_ = 0, above_dry_ = 0;
+  double moved_ = 0;
   int shift_ = 0;
   // Buckets go from the highest keys down. Each is a list of places in wet_.
   std::vector<Weight> through_;  // of each bucket and those before it

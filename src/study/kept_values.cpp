@@ -24,9 +24,12 @@ double wet_bytes(const Study& study, const Layout& layout, ShardRange shards) {
   double bytes = 0;
   for (const FieldSpec& field : study.fields) {
     if (!field.keep_values) continue;
-    bytes += run_wet_share(study, layout, field) *
-             double(layout.places[field.place].cells_in(shards)) * field.steps *
-             double(value_bytes(field.precision));
+    const Place& place = layout.places[field.place];
+    const auto cells = double(place.cells_in(shards));
+    // A binned field keeps the codes that were sent.
+    bytes += field.error ? costs_of(layout, field, &study)->sent() * cells / double(place.cells)
+                         : run_wet_share(study, layout, field) * cells * field.steps *
+                               double(value_bytes(field.precision));
   }
   return bytes;
 }

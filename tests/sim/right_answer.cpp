@@ -8,7 +8,7 @@
 #include "estimator/estimator.h"
 #include "estimator/moments/moments.h"
 #include "estimator/reference.h"
-#include "study/binned_spec.h"
+#include "sim/rounding.h"
 
 namespace quorra::simulated {
 namespace {
@@ -70,14 +70,20 @@ class Answering {
       for (const Sample::Run& run : sample_.runs)
         values.insert(values.end(), run.weight, value_of(run, cell));
     }
+    if (field_.error && sample_.weighted) {
+      add_from_kept_codes();
+      add_from_codes(part({Option::kSensitivity}));
+      if (sample_.baseline.empty()) judge_in_value();
+      return std::move(answer_);
+    }
     if (field_.error) {
-      add_from_codes();
+      add_from_codes(question_);
       judge_in_value();
       return std::move(answer_);
     }
     add_readings(part({Option::kNone}));
     if (sample_.weighted) {
-      add_weighted_moments(part({Option::kMoments}));
+      add_weighted_moments(part({Option::kMoments}), series_);
       add_from_sums(part({Option::kSensitivity}));
     } else {
       add_from_sums(part({Option::kMoments, Option::kSensitivity}));
@@ -120,14 +126,14 @@ class Answering {
   }
 
   // From codes that stand alone, and are never logged, counted, undone or moved.
-  void add_from_codes() {
+  void add_from_codes(const MapQuestion& question) {
     namespace binned = estimator::binned;
-    if (series_.empty()) return;
+    if (series_.empty() || question.statistics.empty()) return;
     const binned::Spec spec = study::binned_spec(layout_, field_);
     const auto codec = binned::make_part_codec(spec);
     const auto summaries = binned::make_summaries(spec);
     const estimator::Slab slab =
-        layout_.slab(layout_.places[field_.place].shard_of(question_.first_cell), slab_);
+        layout_.slab(layout_.places[field_.place].shard_of(question.first_cell), slab_);
     const uint32_t step = slab.step % binned::kChainSteps;
     std::vector<Bytes> parts(sample_.runs.size());
     std::vector<RunId> ids;
@@ -146,23 +152,62 @@ class Answering {
         wet[strip].emplace_back(binned::History::WetRun{place}).codes[step] = codes;
       });
     }
-    std::vector<Bytes> rows(question_.statistics.size() * question_.planes.size());
+    std::vector<Bytes> rows(question.statistics.size() * question.planes.size());
     for (uint32_t first = 0; first < slab.cells; first += binned::kStripCells) {
       const binned::Strip strip{slab.first_cell + first,
                                 std::min(binned::kStripCells, slab.cells - first),
                                 slab.step - step};
       std::vector<uint16_t> cells;
       for (uint32_t cell = 0; cell < strip.cells; ++cell) {
-        if ((first + cell) % question_.stride == 0) cells.push_back(static_cast<uint16_t>(cell));
+        if ((first + cell) % question.stride == 0) cells.push_back(static_cast<uint16_t>(cell));
       }
       Bytes map;
       summaries->map({strip, 0, {}, uint32_t(ids.size()), ids, wet[first / binned::kStripCells]},
-                     binned::StepSet().set(step), question_, cells, map);
+                     binned::StepSet().set(step), question, cells, map);
       const auto row_bytes = std::ptrdiff_t(cells.size() * sizeof(Real));
       for (auto from = map.begin(); Bytes & row : rows)
         row.insert(row.end(), from, from + row_bytes), from += row_bytes;
     }
     for (const Bytes& row : rows) answer_.bytes.insert(answer_.bytes.end(), row.begin(), row.end());
+  }
+
+  // For each cell, the weighted runs' values or changes as the bins know them. The plane is the
+  // estimate or one of its two bounds.
+  std::vector<std::vector<Real>> rounded_series(Plane plane) const {
+    const Rounding rounding(layout_, slab_);
+    const Plane opposite = plane == Plane::kEstimate ? plane
+                           : plane == Plane::kLower  ? Plane::kUpper
+                                                     : Plane::kLower;
+    std::vector<std::vector<Real>> cells(series_.size());
+    for (uint64_t cell = question_.first_cell; std::vector<Real> & values : cells) {
+      const auto known = [&](RunId id, Token token, Plane which) {
+        return Real(rounding(cluster_.shape.value_of(id, token, slab_, cell))[size_t(which)]);
+      };
+      for (const Sample::Run& run : sample_.runs) {
+        const RunId partner = run.id - run.id % cluster_.shape.scenarios;
+        Real value = known(run.id, run.token, plane);
+        if (!sample_.baseline.empty())
+          value = partner == run.id
+                      ? 0
+                      : value - known(partner, sample_.baseline.at(partner), opposite);
+        values.insert(values.end(), run.weight, value);
+      }
+      cell += question_.stride;
+    }
+    return cells;
+  }
+
+  void add_from_kept_codes() {
+    const std::array by_plane = {rounded_series(Plane::kEstimate), rounded_series(Plane::kLower),
+                                 rounded_series(Plane::kUpper)};
+    const MapQuestion plain = part({Option::kNone});
+    for (const estimator::Statistic& statistic : plain.statistics) {
+      for (const Plane plane : question_.planes) {
+        for (const std::vector<Real>& values : by_plane.at(size_t(plane)))
+          Encoder(answer_.bytes).put(exact_readings(values, {&statistic, 1})[0][0]);
+      }
+    }
+    add_weighted_moments(part({Option::kMoments}), by_plane.front());
   }
 
   // The question's planes are the estimate and its two bounds.
@@ -188,11 +233,13 @@ class Answering {
     }
   }
 
-  // The estimate is the true figure but for rounding, and the bounds hold that.
-  void add_weighted_moments(const MapQuestion& question) {
+  // The estimate is the figure of the `known` values but for rounding, and the bounds hold the true
+  // one.
+  void add_weighted_moments(const MapQuestion& question,
+                            const std::vector<std::vector<Real>>& known) {
     for (const estimator::Statistic& statistic : question.statistics) {
       for (const Plane plane : question.planes) {
-        for (const std::vector<Real>& values : series_) {
+        for (const std::vector<Real>& values : plane == Plane::kEstimate ? known : series_) {
           const Moment moment = exact_moment(values, statistic.kind);
           const auto value = static_cast<Real>(moment.value);
           const double slack = 2 * std::numeric_limits<Real>::epsilon() * double(moment.scale);

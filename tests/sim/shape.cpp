@@ -14,7 +14,7 @@ study::Layout Shape::layout() const {
   if (moments) layout.fields[0].inputs = {{"inflow"}};
   for (size_t index = 0; study::Field & field : layout.fields) {
     if (binned[index++]) field.error = error_in_units;
-    field.keep_values = keep_values && !field.error;
+    field.keep_values = keep_values;
   }
   if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);

@@ -41,7 +41,7 @@ struct Shape {
   bool idle_shard = false;   // the first is all 0, so that its log hardly grows
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input
-  bool keep_values = false;  // of every field that is not binned
+  bool keep_values = false;  // of every field
   std::bitset<2> binned;     // the fields that have `error_in_units`
   estimator::ErrorInUnits error_in_units{2};
   bool smooth = false;  // a value differs little from that of the step before

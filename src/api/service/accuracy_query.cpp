@@ -155,7 +155,8 @@ class AccuracyQuery final : public Query {
     if (report_.contains("warning")) report_["warnings"].push_back(report_["warning"]);
     for (size_t field = 0; field < summaries_.size(); ++field) {
       const std::string& name = layout_.fields[field].name;
-      if (layout_.fields[field].keep_values) leave_out_errors(summaries_[field]);
+      if (layout_.fields[field].keep_values && !error_in_units(field))
+        leave_out_errors(summaries_[field]);
       if (const auto error = error_in_units(field)) {
         leave_out_ranks(summaries_[field]);
         report_["fields"][name] =
@@ -221,7 +222,7 @@ class AccuracyQuery final : public Query {
     if (layout_.scenarios.count() > 1)
       statement += " That holds for each scenario's runs by themselves.";
     for (const study::Field& field : layout_.fields) {
-      if (field.keep_values)
+      if (field.keep_values && !field.error)
         statement += fmt::format(" The maps of {} are exact: its values are kept.", field.name);
     }
     if (!weights_statement_.empty()) statement += " " + weights_statement_;

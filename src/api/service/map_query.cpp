@@ -93,7 +93,10 @@ class MapQuery final : public Query {
     if (needs(estimator::Option::kRates)) require_rates(snapshot, layout_.fields[field_]);
     scenario_.describe(snapshot, with_manifest_, header_);
     const std::optional<RunWeights> weights = choice_.at(snapshot, scenario_, header_);
-    if (weights) weighting_ = weights->weighting();
+    // A binned field's histograms have each scenario's maps, as good as its kept codes would give.
+    const bool has_histograms = weights && layout_.fields[field_].error && !weights->set &&
+                                snapshot.weights->withdrawn.empty() && !scenario_.compares();
+    if (weights && !has_histograms) weighting_ = weights->weighting();
     if (weights && weights->set && std::ranges::any_of(selection_.planes, estimator::is_confidence))
       header_["confidence_warning"] = study::kConfidenceWarning;
     layers_ =

@@ -5,10 +5,8 @@
 
 #include "estimator/exact_series.h"
 #include "estimator/moments/moments.h"
-#include "estimator/pairing.h"
-#include "estimator/weighted_series.h"
-#include "rank/fields/kept_scan.h"
-#include "study/dry_value.h"
+#include "rank/fields/coded_maps.h"
+#include "rank/fields/weighted_reader.h"
 
 namespace quorra::rank {
 namespace {
@@ -19,53 +17,13 @@ bool is_exact(const wire::Read& read, const estimator::Statistic& statistic) {
   return read.weighting || about(statistic.kind).needs == estimator::Option::kNone;
 }
 
-// Row after row, counted from the shard's first.
-struct AskedCells {
-  struct Row {
-    uint32_t first, count;  // in `cells`
-  };
-
-  AskedCells(const study::Layout& layout, const wire::Read& read) {
-    const estimator::Slab slab = layout.slab(read.shard, layout.slab_index(read.field, 0));
-    MapQuestion question = std::get<MapQuestion>(read.question);
-    for (uint32_t row = 0; row < read.rows; ++row) {
-      const auto [first, count] = cells_asked(question, slab);
-      rows.insert(rows.end(), count, {uint32_t(cells.size()), uint32_t(count)});
-      for (size_t i = 0; i < count; ++i) cells.push_back(first + i * question.stride);
-      question.first_cell += read.row_pitch, question.end_cell += read.row_pitch;
-    }
-  }
-
-  std::vector<uint32_t> cells;
-  std::vector<Row> rows;  // that of each cell
-};
-
-// An answer, which is laid out as [step][row][statistic][plane][cell].
-struct Maps {
-  const MapQuestion& question;
-  const AskedCells& asked;
-  MutableBytes answer;
-
-  template <class Real, size_t kCount>
-  void put(const KeptScan::Series& series, size_t statistic,
-           const std::array<Real, kCount>& by_plane) const {
-    const size_t planes = question.planes.size(), layers = question.statistics.size() * planes;
-    const auto [first, count] = asked.rows[series.cell];
-    const size_t origin = (series.step * asked.cells.size() + first) * layers + series.cell - first;
-    for (size_t layer = statistic * planes; const estimator::Plane plane : question.planes) {
-      std::memcpy(&answer[(origin + layer++ * count) * sizeof(Real)], &by_plane[size_t(plane)],
-                  sizeof(Real));
-    }
-  }
-};
-
 // The estimator's sums cannot forget a run, so they are made again from those that have a weight.
 template <class Real>
 class SensitivityMaps {
  public:
   using Series = estimator::WeightedSeries<Real>;
 
-  SensitivityMaps(const study::Layout& layout, const study::Field& field, const Maps& maps)
+  SensitivityMaps(const study::Layout& layout, const study::Field& field, const AskedMaps& maps)
       : maps_(maps),
         sums_(estimator::moments::make_supplement(layout.spec_of(field), field.precision)),
         question_(maps.question) {
@@ -121,54 +79,14 @@ class SensitivityMaps {
     }
   }
 
-  const Maps& maps_;
+  const AskedMaps& maps_;
   const std::unique_ptr<const estimator::Supplement> sums_;
   MapQuestion question_;      // about one window
   std::vector<Real> values_;  // [place in the manifest][slot]
 };
 
-// Return levels and rates, for which a dry mark is the mildest outcome, whatever its number.
 template <class Real>
-class MarkedHazard {
- public:
-  using Series = estimator::WeightedSeries<Real>;
-
-  MarkedHazard(const Series& series, Real mark, estimator::Side side)
-      : series_(series),
-        mark_(mark),
-        mildest_(std::numeric_limits<Real>::max() * (side == estimator::Side::kLow ? 1 : -1)) {}
-
-  static bool is_wanted(const estimator::Statistic& statistic) {
-    return about(statistic.kind).needs == estimator::Option::kRates;
-  }
-
-  void assign(std::span<const typename Series::Wet> wet, Series::Key dry) {
-    const auto ranked = [this](Series::Key key) {
-      return key == estimator::to_key(mark_) ? estimator::to_key(mildest_) : key;
-    };
-    wet_.clear();
-    for (const auto [key, run] : wet) wet_.push_back({ranked(key), run});
-    series_.assign(wet_, ranked(dry));
-  }
-
-  Series::Figures read(const estimator::Statistic& statistic) {
-    auto figures = series_.read(statistic);
-    std::ranges::replace(figures, mildest_, mark_);
-    // An interval that the mark's number would turn round has no mild end.
-    Real& lower = figures[size_t(estimator::Plane::kConfidenceLower)];
-    Real& upper = figures[size_t(estimator::Plane::kConfidenceUpper)];
-    if (lower > upper) (mildest_ > 0 ? upper : lower) = mildest_ * INFINITY;
-    return figures;
-  }
-
- private:
-  Series series_;
-  const Real mark_, mildest_;
-  std::vector<typename Series::Wet> wet_;
-};
-
-template <class Real>
-void fill_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps& maps) {
+void fill_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const AskedMaps& maps) {
   const MapQuestion& question = maps.question;
   const auto dry = estimator::to_key(static_cast<Real>(scan.dry()));
   struct Wanted {
@@ -204,44 +122,17 @@ void fill_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps
 
 template <class Real>
 void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, KeptScan& scan,
-                        std::span<const RunId> manifest, const Maps& maps) {
-  const uint32_t runs = manifest.size();
+                        std::span<const RunId> manifest, const AskedMaps& maps) {
   using Series = estimator::WeightedSeries<Real>;
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
-  const estimator::Weighting& weighting = read.weighting.value();
-  Series weighted(maps.question, weighting, runs);
-  const std::optional<Real> mark = study::Absence(layout, layout.fields[read.field]).stored_mark;
-  std::optional<estimator::Pairing<Real>> pairing;
-  if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
-    pairing.emplace(decode<std::vector<uint32_t>>(partners), weighted, runs, Real(scan.dry()),
-                    mark);
-  const auto dry = estimator::to_key(pairing ? 0 : static_cast<Real>(scan.dry()));
-  const auto is_no_number = [&](typename Series::Key key) {
-    const Real value = estimator::to_value<Real>(key);
-    return pairing ? std::abs(value) == estimator::Pairing<Real>::kUnknown : value == mark;
-  };
-  const auto has_no_sum = [&](const std::vector<typename Series::Wet>& wet) {
-    return (wet.size() < weighted.runs_with_weight() && is_no_number(dry)) ||
-           std::ranges::any_of(wet, is_no_number, &Series::Wet::key);
-  };
-  std::optional<MarkedHazard<Real>> hazard;
-  if (mark && !pairing && std::ranges::any_of(statistics, MarkedHazard<Real>::is_wanted))
-    hazard.emplace(weighted, *mark, weighting.side);
-  const auto assign = [&](std::span<const typename Series::Wet> wet) {
-    weighted.assign(wet, dry);
-    if (hazard) hazard->assign(wet, dry);
-  };
-  const auto figures_of = [&](const estimator::Statistic& statistic) {
-    return hazard && MarkedHazard<Real>::is_wanted(statistic) ? hazard->read(statistic)
-                                                              : weighted.read(statistic);
-  };
-  assign({});
+  WeightedReader<Real> reader(layout, read, manifest.size(), Real(scan.dry()));
+  reader.assign({});
   std::vector<std::pair<size_t, typename Series::Figures>>
       wanted;  // each with a dry series' answer
   std::optional<SensitivityMaps<Real>> sensitivity;
   for (size_t i = 0; i < statistics.size(); ++i) {
     if (!SensitivityMaps<Real>::is_wanted(statistics[i])) {
-      wanted.emplace_back(i, figures_of(statistics[i]));
+      wanted.emplace_back(i, reader.read(statistics[i]));
     } else if (!sensitivity) {
       sensitivity.emplace(layout, layout.fields[read.field], maps);
     }
@@ -249,28 +140,18 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
 
   std::vector<std::vector<typename Series::Wet>> slots(kWindowSeries);
   for (auto window = scan.next(); !window.empty(); window = scan.next()) {
-    for (const KeptScan::Series& series : window) slots[series.slot()].clear();
+    for (const uint16_t slot : scan.slots()) slots[slot].clear();
     scan.for_each_wet<Real>([&](size_t slot, uint32_t run, Real value) {
-      if (pairing ? pairing->is_paired(run) : weighted.has_weight(run))
-        slots[slot].push_back({estimator::to_key(value), run});
+      if (reader.needs(run)) slots[slot].push_back({estimator::to_key(value), run});
     });
-    for (size_t i = 0; pairing && i < window.size(); ++i) {  // a series may be asked for twice
-      if (i == 0 || window[i].number != window[i - 1].number)
-        pairing->subtract(slots[window[i].slot()]);
-    }
+    for (const uint16_t slot : scan.slots()) reader.subtract(slots[slot]);
     for (const KeptScan::Series& series : window) {
       const auto& wet = slots[series.slot()];
-      if (!wet.empty()) assign(wet);
-      for (const auto& [index, if_dry] : wanted) {
-        const bool is_sum = about(statistics[index].kind).needs == estimator::Option::kMoments;
-        auto figures = wet.empty() ? if_dry : figures_of(statistics[index]);
-        if (mark && is_sum && has_no_sum(wet)) figures.fill(NAN);
-        if (pairing) pairing->hide_unknown(figures);
-        maps.put(series, index, figures);
-      }
+      if (!wet.empty()) reader.assign(wet);
+      for (const auto& [index, if_dry] : wanted)
+        maps.put(series, index, wet.empty() ? if_dry : reader.read(statistics[index]));
     }
-    if (sensitivity)
-      sensitivity->fill(window, slots, estimator::to_value<Real>(dry), manifest, weighted);
+    if (sensitivity) sensitivity->fill(window, slots, reader.dry(), manifest, reader.series());
   }
 }
 
@@ -308,7 +189,9 @@ void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
                                     question.statistics.size() * question.planes.size() * width);
   KeptScan scan(arithmetic, read, asked.cells, segments, 0, runs);
   const bool narrow = width == sizeof(float);
-  const Maps maps{question, asked, answer};
+  const AskedMaps maps{question, asked, answer};
+  if (arithmetic.layout().fields[read.field].error)
+    return fill_maps_from_codes(arithmetic.layout(), read, scan, manifest, maps);
   if (!read.weighting)
     return (narrow ? fill_maps<float> : fill_maps<double>)(read, scan, runs, maps);
   const auto fill = narrow ? fill_weighted_maps<float> : fill_weighted_maps<double>;

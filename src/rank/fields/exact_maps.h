@@ -1,5 +1,6 @@
 // The percentiles, extremes and exceedances of a field with `keep_values` come from those values,
-// and not from its estimator (journal/exact-maps.md). With weights, so do all its other maps.
+// and not from its estimator (journal/exact-maps.md). With weights, so do all its other maps. If
+// the field keeps codes, then only its weighted maps do, and they are exact to within its bins.
 #pragma once
 
 #include "rank/shard_arithmetic.h"

@@ -2,10 +2,14 @@
 
 #include <cstring>
 
+#include "estimator/binned/shape.h"
 #include "study/dry_value.h"
 
 namespace quorra::rank {
 namespace {
+
+using estimator::binned::kChainSteps;
+static_assert(estimator::binned::kStripCells == kWindowSeries);
 
 // Bits are compared, so that -0 comes back as it was sent.
 template <class Real>
@@ -55,11 +59,23 @@ KeptShape::KeptShape(const study::Layout& layout, ShardId shard) {
   for (const study::Field& field : layout.fields) {
     Field& own = fields.emplace_back(Field{windows, 0, dense_bytes, value_bytes(field.precision)});
     if (!field.keep_values) continue;
-    own.series = layout.places[field.place].cells_in({shard, shard + 1}) * field.steps;
+    own.cells = layout.places[field.place].cells_in({shard, shard + 1});
+    own.series = uint64_t{own.cells} * field.steps;
+    if (field.error) own.strips = estimator::binned::strips_in(own.cells);
     own.dry = study::dry_value(layout, field);
-    windows += (own.series + kWindowSeries - 1) / kWindowSeries;
+    if (own.series > 0) windows = own.window_of(own.number_of(field.steps - 1, own.cells - 1)) + 1;
     dense_bytes += own.series * own.width;
   }
+}
+
+uint64_t KeptShape::Field::number_of(uint32_t step, uint32_t cell) const {
+  if (strips == 0) return uint64_t{step} * cells + cell;
+  const uint64_t window = uint64_t{step / kChainSteps} * strips + cell / kWindowSeries;
+  return (window * kChainSteps + step % kChainSteps) * kWindowSeries + cell % kWindowSeries;
+}
+
+uint32_t KeptShape::Field::window_of(uint64_t number) const {
+  return first_window + uint32_t(number / kWindowSeries / (strips > 0 ? kChainSteps : 1));
 }
 
 const KeptShape::Field& KeptShape::field_of(uint32_t window) const {

@@ -11,6 +11,9 @@
 // values. These numbers are LEB128. A value is dry if it has the bits of the field's stored
 // "never", or else of 0 if the field is a time, or else of its source's `missing`, which is 0 if
 // there is none.
+//
+// A binned field keeps its codes instead. It has a window for each chain and strip, in that order,
+// whose entries are those of binned_files.h.
 #pragma once
 
 #include "rank/fields/window_blocks.h"
@@ -25,10 +28,17 @@ using study::kWindowSeries;
 struct KeptShape {
   struct Field {
     uint32_t first_window = 0;
-    uint64_t series = 0;        // numbered as [step][cell]; none unless it is kept
+    uint64_t series = 0;        // none unless it is kept
     uint64_t dense_offset = 0;  // of its first value, among all those of a run
     size_t width = 0;           // of a value
     double dry = 0;             // the value that is not stored; exact in the field's precision
+    uint32_t cells = 0;         // in the shard
+    uint32_t strips = 0;        // 0 unless it keeps codes
+
+    // Series are read in rows of kWindowSeries. A window of values is one row, and a window of
+    // codes has a row for each step of its chain. This gives a series' place among all the rows'.
+    uint64_t number_of(uint32_t step, uint32_t cell) const;
+    uint32_t window_of(uint64_t number) const;
   };
 
   KeptShape(const study::Layout& layout, ShardId shard);

@@ -1,7 +1,7 @@
 #include "rank/fields/kept_field.h"
 
 #include "rank/fields/exact_maps.h"
-#include "rank/fields/kept_blocks.h"
+#include "rank/fields/kept_codes.h"
 #include "rank/fields/kept_values.h"
 
 namespace quorra::rank {
@@ -53,13 +53,15 @@ class KeptField final : public FieldArithmetic {
   }
 
   void keep(const RunValues& run, const KeptShape& shape, BlockWriter& block) const override {
+    const study::Field& field = owner_.layout().fields[field_];
+    if (field.error) return keep_codes(field, shape.fields[field_], run, block);
     thread_local Bytes scratch;
     const auto values_of = [&](SlabIndex slab) {
       const std::byte* const values = run.of(slab, scratch);
       QUORRA_CHECK(values);
       return values;
     };
-    add_field(owner_.layout().fields[field_], shape.fields[field_], values_of, block);
+    add_field(field, shape.fields[field_], values_of, block);
   }
 
   void save(ShardId shard, BundleIndex bundle, const estimator::SlabState& state,
@@ -73,6 +75,7 @@ class KeptField final : public FieldArithmetic {
         throw UserError("no such kept values");
       return {.kept = read.values};
     }
+    if (is_for_summary(read)) return summary_->needs(read, runs);
     const bool exact = has_exact_maps(read);
     if (exact && !read.weighting && owner_.layout().scenarios.count() > 1)
       throw UserError("that map would mix scenarios");
@@ -91,6 +94,7 @@ class KeptField final : public FieldArithmetic {
         answer.sizes.push_back(static_cast<uint32_t>(answer.payload.size() / read.steps.size()));
       return answer;
     }
+    if (is_for_summary(read)) return summary_->answer(read, sources);
     // If all the maps are exact, the summary has been given no sources. It then answers as before
     // the first run, which only checks the question and lays out the answer.
     FieldAnswer answer = summary_->answer(for_summary(read), sources);
@@ -100,6 +104,11 @@ class KeptField final : public FieldArithmetic {
   }
 
  private:
+  // Kept codes know no more than the histograms do, unless the runs are to be told apart.
+  bool is_for_summary(const wire::Read& read) const {
+    return owner_.layout().fields[field_].error && !read.weighting;
+  }
+
   const ShardArithmetic& owner_;
   const uint32_t field_;
   const std::unique_ptr<const FieldArithmetic> summary_;

@@ -10,20 +10,19 @@ KeptScan::KeptScan(const ShardArithmetic& arithmetic, const wire::Read& read,
     : shape_(arithmetic.layout(), read.shard),
       field_(shape_.fields[read.field]),
       end_run_(end_run) {
-  const uint64_t in_step = field_.series / arithmetic.layout().fields[read.field].steps;
   series_.reserve(read.steps.size() * cells.size());
   for (uint32_t step = 0; step < read.steps.size(); ++step) {
     for (uint32_t cell = 0; cell < cells.size(); ++cell)
-      series_.push_back({read.steps[step] * in_step + cells[cell], step, cell});
+      series_.push_back({field_.number_of(read.steps[step], cells[cell]), step, cell});
   }
   if (series_.empty()) return;
   if (!std::ranges::is_sorted(series_, {}, &Series::number))
     std::ranges::sort(series_, {}, &Series::number);
-  QUORRA_CHECK(series_.back().number < field_.series);
+  QUORRA_CHECK(std::ranges::max(cells) < field_.cells);
   rest_ = series_;
   std::vector<uint32_t> windows;
   for (const Series& series : series_) {
-    const auto window = static_cast<uint32_t>(field_.first_window + series.number / kWindowSeries);
+    const uint32_t window = field_.window_of(series.number);
     if (windows.empty() || windows.back() != window) windows.push_back(window);
   }
   std::vector<StoredBlock> blocks;
@@ -39,7 +38,8 @@ KeptScan::KeptScan(const ShardArithmetic& arithmetic, const wire::Read& read,
 
 std::span<const KeptScan::Series> KeptScan::next() {
   if (rest_.empty()) return {};
-  pieces_ = scan_.next();
+  const uint32_t window = field_.window_of(rest_[0].number);
+  if (std::exchange(window_, window) != window) pieces_ = scan_.next();
   const uint64_t origin = rest_[0].number / kWindowSeries * kWindowSeries;
   before_.fill(0);
   slots_.clear();

@@ -13,11 +13,11 @@ namespace quorra::rank {
 class KeptScan {
  public:
   struct Series {
-    uint64_t number = 0;  // in the field, as [step][cell]
+    uint64_t number = 0;  // see KeptShape::Field::number_of()
     uint32_t step = 0;    // these two are places in the lists that the scan was given
     uint32_t cell = 0;
 
-    size_t slot() const { return number % kWindowSeries; }  // in its window
+    size_t slot() const { return number % kWindowSeries; }  // in its row
   };
 
   // `cells` are counted from the shard's first. They and the read's steps may repeat, in any order.
@@ -28,28 +28,39 @@ class KeptScan {
 
   // What a series has in each run that for_each_wet() leaves out.
   double dry() const { return field_.dry; }
-  // Goes on to the next window, and returns its series. There are none after the last.
+  // Goes on to the next row, and returns its series. There are none after the last.
   std::span<const Series> next();
 
-  // Calls visit(slot, run, value) for each wet value of those series, even a repeated one's only
-  // once. `run` is a place in the manifest.
+  // Those series' places in the row, each once. Ascending.
+  std::span<const uint16_t> slots() const { return slots_; }
+
+  // Calls visit(segment, run, entry) for each run that is wet in the row's window. `run` is a place
+  // in the manifest.
+  void for_each_entry(auto visit) const {
+    for (const WindowScan::Piece& piece : pieces_) {
+      const StoredBlock& block = *piece.block;
+      const auto visit_run = [&](uint32_t in_block, ByteView entry) {
+        const uint32_t run = block.first_run + in_block;
+        if (run >= block.first_wanted && run < end_run_) visit(*block.segment, run, entry);
+      };
+      blaming(*block.segment,
+              [&] { for_each_wet_run(piece.contents.view(), block.runs, visit_run); });
+    }
+  }
+
+  // For a field that keeps values, and not codes. Calls visit(slot, run, value) for each wet value
+  // of those series, even a repeated one's only once.
   template <class Real>
   void for_each_wet(auto visit) const {
-    for (const WindowScan::Piece& piece : pieces_) {
-      const auto visit_run = [&](uint32_t in_block, ByteView spans) {
-        const uint32_t run = piece.block->first_run + in_block;
-        if (run < piece.block->first_wanted || run >= end_run_) return;
-        for_each_wet_span(spans, sizeof(Real), [&](size_t first, size_t end, const std::byte* wet) {
-          for (size_t i = before_[first], last = before_[end]; i < last; ++i) {
-            Real value;
-            std::memcpy(&value, wet + (slots_[i] - first) * sizeof value, sizeof value);
-            visit(slots_[i], run, value);
-          }
-        });
-      };
-      blaming(*piece.block->segment,
-              [&] { for_each_wet_run(piece.contents.view(), piece.block->runs, visit_run); });
-    }
+    for_each_entry([&](const StoredSegment&, uint32_t run, ByteView spans) {
+      for_each_wet_span(spans, sizeof(Real), [&](size_t first, size_t end, const std::byte* wet) {
+        for (size_t i = before_[first], last = before_[end]; i < last; ++i) {
+          Real value;
+          std::memcpy(&value, wet + (slots_[i] - first) * sizeof value, sizeof value);
+          visit(slots_[i], run, value);
+        }
+      });
+    });
   }
 
  private:
@@ -59,8 +70,9 @@ class KeptScan {
   std::vector<Series> series_;  // ascending
   WindowScan scan_;
   std::span<const WindowScan::Piece> pieces_;  // of the present window
+  std::optional<uint32_t> window_;
   std::span<const Series> rest_;
-  // The window's wanted slots, ascending, and how many of those come before each of its slots.
+  // The row's wanted slots, ascending, and how many of those come before each of its slots.
   std::vector<uint16_t> slots_;
   std::array<uint32_t, kWindowSeries + 1> before_{};
 };

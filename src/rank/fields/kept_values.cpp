@@ -3,7 +3,8 @@
 #include <cstring>
 #include <numeric>
 
-#include "rank/fields/kept_scan.h"
+#include "rank/fields/kept_codes.h"
+#include "study/binned_spec.h"
 
 namespace quorra::rank {
 namespace {
@@ -31,19 +32,34 @@ class FileInMemory final : public File {
 
 // Fills an answer that is laid out as [step][run][cell].
 template <class Real>
-void fill_values(KeptScan& scan, const wire::KeptRange& range, MutableBytes answer) {
+void fill_values(const study::Layout& layout, const wire::Read& read, KeptScan& scan,
+                 MutableBytes answer) {
+  const wire::KeptRange& range = read.values.value();
   const auto dry = static_cast<Real>(scan.dry());
   for (size_t at = 0; at < answer.size(); at += sizeof dry)
     std::memcpy(answer.data() + at, &dry, sizeof dry);
+  const auto put = [&](const KeptScan::Series& series, uint32_t run, Real value) {
+    const size_t row = size_t{series.step} * range.runs + run - range.first_run;
+    std::memcpy(&answer[(row * range.cells + series.cell) * sizeof value], &value, sizeof value);
+  };
+  if (const study::Field& field = layout.fields[read.field]; field.error) {
+    estimator::binned::RunDecoder<Real> decoder(study::binned_spec(layout, field));
+    const auto put_cell = [&](std::span<const KeptScan::Series> same, auto values) {
+      for (const KeptScan::Series& series : same) {
+        for (const auto& value : values)
+          put(series, value.place, estimator::to_value<Real>(value.centre));
+      }
+    };
+    return for_each_coded_row(
+        layout, read, scan, [](uint32_t) { return true; },
+        [&](const CodedRow& row) { for_each_cell(row, decoder, put_cell); });
+  }
   std::array<size_t, kWindowSeries> first_in_slot{};
   for (auto window = scan.next(); !window.empty(); window = scan.next()) {
     for (size_t i = window.size(); i-- > 0;) first_in_slot[window[i].slot()] = i;
     scan.for_each_wet<Real>([&](size_t slot, uint32_t run, Real value) {
-      for (size_t i = first_in_slot[slot]; i < window.size() && window[i].slot() == slot; ++i) {
-        const size_t row = size_t{window[i].step} * range.runs + run - range.first_run;
-        std::memcpy(&answer[(row * range.cells + window[i].cell) * sizeof value], &value,
-                    sizeof value);
-      }
+      for (size_t i = first_in_slot[slot]; i < window.size() && window[i].slot() == slot; ++i)
+        put(window[i], run, value);
     });
   }
 }
@@ -128,7 +144,7 @@ Buffer select_kept_values(const ShardArithmetic& arithmetic, const wire::Read& r
   std::vector<uint32_t> cells(range.cells);
   for (size_t i = 0; i < cells.size(); ++i) cells[i] = first + i * range.stride;
   KeptScan scan(arithmetic, read, cells, segments, range.first_run, range.first_run + range.runs);
-  (width == sizeof(float) ? fill_values<float> : fill_values<double>)(scan, range,
+  (width == sizeof(float) ? fill_values<float> : fill_values<double>)(layout, read, scan,
                                                                       answer.writable());
   return answer;
 }

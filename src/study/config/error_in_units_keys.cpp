@@ -14,10 +14,6 @@ constexpr double kLargestRelativeError = 0.25;
 // Set it if a share of the field's value is really the error that you want.
 constexpr char kConfirmation[] = "confirm_relative_error";
 
-constexpr char kNotWithKeptValues[] =
-    "cannot be had together with keep_values, whose percentiles are exact.\n  Remove it, or set "
-    "keep_values = false.";
-
 enum class Zero : uint8_t { kUnknown, kNothing, kDatum };
 
 bool mentions(const std::string& text, const char* pattern) {
@@ -113,7 +109,6 @@ void read_error_in_units(TomlTable& table, const Study& study, FieldSpec& field)
     }
     if (!is_confirmed) check_not_above_a_datum(table, study, field, relative);
   }
-  if (field.keep_values) table.refuse("absolute_error", kNotWithKeptValues);
 }
 
 }  // namespace quorra::study

@@ -162,7 +162,10 @@ TEST_P(BinnedSensitivity, FindsEachInputsShare) {
                               : figure(input, 1) <= share && share <= figure(input, 2))
             << cell << " " << input << " " << figure(input, 1);
       }
-      EXPECT_TRUE(kind == 5 || figure(3, 0) == (kind == 4 ? 2 : 1)) << cell;
+      // The fourth kind varies by less than a bin, so its shares are within their margins.
+      EXPECT_TRUE(kind == 3 || kind == 5 ? std::isnan(figure(3, 0))
+                                         : figure(3, 0) == (kind == 4 ? 2 : 1))
+          << cell;
     }
   }
 }

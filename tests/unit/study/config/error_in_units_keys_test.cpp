@@ -62,7 +62,6 @@ TEST(ErrorInUnits, OneThatCannotBeKeptIsRefused) {
     expect_fields_refused(depth + "expected_range = " + range, "it is [0, 10]");
   expect_fields_refused("fields.depth.relative_error = 0.01", "needs absolute_error");
   expect_fields_refused("fields.depth.expected_range = [0, 1]", "needs absolute_error");
-  expect_fields_refused(depth + "keep_values = true", "together with keep_values");
 }
 
 TEST(ErrorInUnits, ARelativeOneOnWhatMayBeALevelMustBeConfirmed) {
