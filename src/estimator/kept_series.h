@@ -25,6 +25,7 @@ class KeptCells {
 
   // Whether chance picked it. Gauges are chosen on purpose, so they cannot speak for a field.
   bool is_sampled(uint64_t cell, uint32_t step) const;
+  uint64_t period() const { return period_; }
 
  private:
   uint64_t sampled_in(uint64_t block, uint32_t step) const;

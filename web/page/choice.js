@@ -11,19 +11,21 @@ const hasOption = (field, option) =>
     sensitivity: field.sensitivity.length > 0,
     rates: field.periods.length > 0,
     paired: field.compare_with !== null,
+    // Where the runs differ by less than an error in units, their ranks are unknown and harmless.
+    ranks: !field.absolute_error,
     pairedRates: field.compare_with !== null && field.periods.length > 0,
   })[option] ?? true;
 
-export const quantitiesOf = (study, field) =>
+export const quantitiesOf = (field) =>
   Object.entries(QUANTITIES)
-    .filter(([, { guaranteed }]) => study.guaranteed || !guaranteed)
+    .filter(([, { guaranteed }]) => field.guaranteed || !guaranteed)
     .filter(([, { option }]) => hasOption(field, option))
     .map(([name]) => name);
 
 // What has to change when the viewer turns from one field to another.
 export function choiceOfField(field, from, surfaces, { step, quantity, input }) {
   const changes = { field: field.name, low: null, high: null, cutoff: null };
-  if (!hasOption(field, QUANTITIES[quantity].option)) changes.quantity = "percentile";
+  if (!quantitiesOf(field).includes(quantity)) changes.quantity = "percentile";
   if (!field.sensitivity.includes(input)) changes.input = field.sensitivity[0] ?? null;
   if (field.units !== from.units) changes.threshold = 0;
   changes.step = field.steps === from.steps ? step : field.steps >> 1;
@@ -54,7 +56,7 @@ export function firstChoice(study, surfaces) {
   const held = number("held", null, below(Infinity));
   return {
     field: field.name,
-    quantity: among("quantity", quantitiesOf(study, field)),
+    quantity: among("quantity", quantitiesOf(field)),
     input: among("input", field.sensitivity) ?? null,
     scenario: among("scenario", study.scenarios) ?? null,
     weights: among("weights", sets) ?? null,

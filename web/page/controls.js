@@ -115,7 +115,7 @@ export function showControls(page) {
   offer(byId("field"), named(study.fields.map(({ name }) => name)), choice.field);
   offer(
     byId("quantity"),
-    named(quantitiesOf(study, field), (name) => QUANTITIES[name].label),
+    named(quantitiesOf(field), (name) => QUANTITIES[name].label),
     choice.quantity,
   );
   offer(

@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <numbers>
 
 #include "api/service/routes.h"
 #include "estimator/accuracy.h"
+#include "estimator/binned/strip_codes.h"
+#include "study/binned_spec.h"
 #include "study/guarantee.h"
 #include "study/statement.h"
 
@@ -11,6 +14,9 @@ namespace quorra::api {
 namespace {
 
 constexpr uint64_t kSeriesInPart = 1 << 18;
+// Each sampled series of a binned field takes a read of every record in its shard's log. So only
+// about so many are measured: for a verdict, and for a glance with a stride.
+constexpr double kSeriesForVerdict = 2048, kSeriesForGlance = 256;
 
 Json summary_json(const estimator::AccuracySummary& summary) {
   Json percentiles = Json::array();
@@ -125,13 +131,20 @@ class AccuracyQuery final : public Query {
     report_ = snapshot.describe(layout_);
     weights_statement_ = weights_statement(*snapshot.weights, layout_.fields);
     std::vector<wire::Read> parts;
+    std::vector<double> shares;
+    for (uint32_t field = 0; field < layout_.fields.size(); ++field)
+      shares.push_back(share_of_slabs(field));
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
       for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
         const auto [first_cell, cells, step, layers] = layout_.slab(shard, slab);
-        if (cells == 0) continue;
+        const uint32_t field = layout_.field_of(slab);
+        const double scattered = std::fmod(
+            (double(shard) * layout_.fields[field].steps + step) * std::numbers::phi, 1.0);
+        if (cells == 0 || scattered >= shares[field]) continue;
         const uint64_t series = cells / stride_ + estimator::kTileCells;
-        if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {
-          fields_.push_back(layout_.field_of(slab));
+        if (parts.empty() || parts.back().shard != shard || parts.back().field != field ||
+            parts.back().steps.size() * series >= kSeriesInPart) {
+          fields_.push_back(field);
           // Only a field's sample can show its error in units, so its other series are not read.
           const estimator::AccuracyQuestion question = {
               error_in_units(fields_.back()) ? UINT32_MAX : stride_,
@@ -173,6 +186,16 @@ class AccuracyQuery final : public Query {
  private:
   std::optional<estimator::ErrorInUnits> error_in_units(size_t field) const {
     return study::guarantee_of(layout_, layout_.fields[field]).in_units;
+  }
+
+  // Those that are examined.
+  double share_of_slabs(uint32_t index) const {
+    if (!error_in_units(index)) return 1;
+    const study::Field& field = layout_.fields[index];
+    const uint64_t period =
+        estimator::binned::kept_cells_of(study::binned_spec(layout_, field)).period();
+    const double sampled = double(layout_.place_of(index).cells) * field.steps / double(period);
+    return (stride_ == 1 ? kSeriesForVerdict : kSeriesForGlance) / sampled;
   }
 
   // Empty if no such field has a sampled series.

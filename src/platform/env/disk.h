@@ -45,6 +45,9 @@ class File {
   virtual bool has_other_names() const { return false; }
   // Throws CorruptData if the file ends too soon, and Unreadable.
   virtual void read(uint64_t offset, MutableBytes out) const = 0;
+  // A hint that these bytes will soon be read, so that many small reads can wait for the medium
+  // together. It does not wait, and never fails.
+  virtual void expect(uint64_t /*offset*/, uint64_t /*bytes*/) const {}
   virtual void append(std::span<const ByteView> pieces) = 0;
   // Sets room aside for so many more bytes, if the file system can, so that nobody else can take
   // it. The file's size does not change. Throws DiskFull.

@@ -28,6 +28,11 @@ class FilePool::Handle final : public File {
   } catch (const DiskFault& fault) {
     throw Unreadable(fault.what());
   }
+  void expect(uint64_t offset, uint64_t bytes) const override try {
+    opened()->expect(offset, bytes);
+  } catch (const std::runtime_error&) {
+    return;  // the read will tell why
+  }
   void reserve(uint64_t bytes) override { present()->reserve(bytes); }
   void append(std::span<const ByteView> pieces) override { for_writing()->append(pieces); }
   void overwrite(uint64_t offset, ByteView bytes) override {

@@ -154,6 +154,7 @@ class FencedFile final : public File {
   bool has_other_names() const override { return file_->has_other_names(); }
   uint64_t version() const override { return file_->version(); }
   void read(uint64_t offset, MutableBytes out) const override { file_->read(offset, out); }
+  void expect(uint64_t offset, uint64_t bytes) const override { file_->expect(offset, bytes); }
   void drop_cache() override { file_->drop_cache(); }
 
   void append(std::span<const ByteView> pieces) override {

@@ -127,6 +127,11 @@ class OsFile final : public File {
     }
   }
 
+  void expect(uint64_t offset, uint64_t bytes) const override {
+    if (bytes > 0 && bytes < kDirectReadFrom)
+      posix_fadvise(file_.get(), offset, bytes, POSIX_FADV_WILLNEED);
+  }
+
   void append(std::span<const ByteView> pieces) override {
     PieceReader source(pieces);
     uint64_t end = size();

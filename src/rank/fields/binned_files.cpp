@@ -158,6 +158,9 @@ BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleI
   std::vector<uint32_t> windows;
   if (reads_ids) windows.push_back(kWindowOfIds);
   for (const uint32_t strip : strips) windows.push_back(kWindowOfFirstStrip + strip);
+  files.expect_records(start.records);
+  for (size_t index = start.records; index < files.recipe().records.size(); ++index)
+    StoredBlock::expect_directory(*files.recipe().records[index], files.record(index)[bundle]);
   std::vector<StoredBlock> blocks;
   uint32_t runs = counted_;
   for (size_t index = start.records;

@@ -18,6 +18,17 @@ size_t directory_bytes(size_t windows) { return sizeof(uint32_t) + windows * kRo
 
 void put_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
+// Calls visit() for each stretch of extents that are close enough to be read at once.
+void for_each_stretch(std::span<const StoredSegment::Extent> rest, auto visit) {
+  for (size_t count = 1; !rest.empty(); rest = rest.subspan(std::exchange(count, 1))) {
+    while (count < rest.size() && rest[count].offset <= rest[count - 1].offset +
+                                                            rest[count - 1].section.bytes +
+                                                            kDiskBlock)
+      ++count;
+    visit(rest.first(count));
+  }
+}
+
 }  // namespace
 
 void put_entry(uint32_t runs_passed_over, ByteView entry, Bytes& out) {
@@ -39,6 +50,11 @@ void append_block(std::span<const uint32_t> windows, Bytes& out,
   QUORRA_CHECK(directory.size() == directory_bytes(windows.size()));
   std::copy_n(encode(Section::of(directory)).data(), kHeadBytes, &out[start]);
   std::copy_n(directory.data(), directory.size(), &out[start + kHeadBytes]);
+}
+
+void StoredBlock::expect_directory(const StoredSegment& segment,
+                                   const StoredSegment::Extent& whole) {
+  segment.expect(whole.offset, std::min<uint64_t>(whole.section.bytes, kDiskBlock));
 }
 
 void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows,
@@ -68,14 +84,17 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
 
 std::vector<Buffer> StoredBlock::read_unchecked(size_t first, size_t end) const {
   std::vector<Buffer> contents;
-  for (size_t from = first, to = first; from < end; from = to) {
-    while (++to < end && extents[to].offset <=
-                             extents[to - 1].offset + extents[to - 1].section.bytes + kDiskBlock) {
-    }
-    std::ranges::move(segment->read_unchecked(std::span(extents).subspan(from, to - from)),
-                      std::back_inserter(contents));
-  }
+  for_each_stretch(std::span(extents).subspan(first, end - first), [&](auto stretch) {
+    std::ranges::move(segment->read_unchecked(stretch), std::back_inserter(contents));
+  });
   return contents;
+}
+
+void StoredBlock::expect(size_t first, size_t end) const {
+  for_each_stretch(std::span(extents).subspan(first, end - first), [&](auto stretch) {
+    const uint64_t start = stretch.front().offset;
+    segment->expect(start, stretch.back().offset + stretch.back().section.bytes - start);
+  });
 }
 
 Buffer StoredBlock::checked(size_t index, Buffer stored) const {
@@ -139,12 +158,17 @@ void WindowScan::read_batch() {
   }
   batch_start_ = next_;
   pieces_.assign(end - next_, {});
-  for (const StoredBlock& block : blocks_) {
+  const auto places_in = [&](const StoredBlock& block) -> std::pair<size_t, size_t> {
     const auto& own = block.windows;
-    size_t i = std::ranges::lower_bound(own, windows_[next_]) - own.begin();
-    const size_t last = std::ranges::upper_bound(own, windows_[end - 1]) - own.begin();
+    return {std::ranges::lower_bound(own, windows_[next_]) - own.begin(),
+            std::ranges::upper_bound(own, windows_[end - 1]) - own.begin()};
+  };
+  for (const StoredBlock& block : blocks_)
+    block.expect(places_in(block).first, places_in(block).second);
+  for (const StoredBlock& block : blocks_) {
+    auto [i, last] = places_in(block);
     for (Buffer& stored : block.read_unchecked(i, last)) {
-      pieces_[place_of(own[i]) - batch_start_].push_back({&block, std::move(stored), i});
+      pieces_[place_of(block.windows[i]) - batch_start_].push_back({&block, std::move(stored), i});
       ++i;
     }
   }

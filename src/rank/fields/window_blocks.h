@@ -38,11 +38,15 @@ void for_each_wet_run(ByteView window, uint32_t runs, auto visit) {
 
 // Where some windows of a block are.
 struct StoredBlock {
+  // Says that list() will be called, so that the disk can seek many blocks at once.
+  static void expect_directory(const StoredSegment& segment, const StoredSegment::Extent& whole);
   // Finds those of `wanted`, which ascend, in the directory of the block at `whole`.
   void list(const StoredSegment::Extent& whole, uint32_t most_windows,
             std::span<const uint32_t> wanted);
   // The stored bytes of windows[first] and those after it, up to windows[end].
   std::vector<Buffer> read_unchecked(size_t first, size_t end) const;
+  // Says that those will be read.
+  void expect(size_t first, size_t end) const;
   // Turns those of windows[index] into its contents. That also brings them into the cache.
   Buffer checked(size_t index, Buffer stored) const;
 

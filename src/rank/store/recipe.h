@@ -24,6 +24,13 @@ class RecipeTables {
   const Recipe& recipe() const { return recipe_; }
   const Table& checkpoint() { return filled(checkpoint_, *recipe_.checkpoint); }
   const Table& record(size_t index) { return filled(records_[index], *recipe_.records[index]); }
+  // Says that the tables of all the records from this one on will be wanted.
+  void expect_records(size_t first) const {
+    for (size_t index = first; index < records_.size(); ++index) {
+      const StoredSegment& record = *recipe_.records[index];
+      if (records_[index].empty()) record.expect(0, record.header().payload_offset());
+    }
+  }
 
  private:
   static const Table& filled(Table& table, const StoredSegment& segment) {

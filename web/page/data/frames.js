@@ -12,6 +12,11 @@ import { describeWeights, runsChosen, runsIn } from "./weights.js";
 
 const SAMPLED_CELLS = 8192;
 const SAMPLED_STEPS = 12;
+// A field with an absolute error is read in strips of cells, so each scattered cell costs a strip.
+const STRIP_CELLS = 1024;
+const SAMPLED_STRIPS = 128;
+const isCostlyToSample = ({ absolute_error: error, cells }) =>
+  error > 0 && cells > SAMPLED_STRIPS * STRIP_CELLS;
 const OUTLYING_SHARE = 0.0005;
 
 export class Frames {
@@ -78,12 +83,11 @@ export class Frames {
       );
     });
     if (rescaling) {
-      const { values, apart } = readings.pop();
-      this.#automatic = {
-        purpose,
-        runs,
-        range: quantity.range(...extremes(values.filter((_, i) => !apart[i]))),
-      };
+      // So few cells may miss all the water, so what is on screen counts as well.
+      const seen = [readings.pop(), ...(isCostlyToSample(field) ? readings.slice(-1) : [])];
+      const ends = seen.map(({ values, apart }) => extremes(values.filter((_, i) => !apart[i])));
+      const range = quantity.range(...extremes(Float64Array.from(ends.flat())));
+      this.#automatic = { purpose, runs, range };
     }
 
     const { units } = field;
@@ -171,8 +175,9 @@ export class Frames {
   }
 
   // The stride shares no factor with the number of cells, or it could follow one column of a grid.
-  #sample({ cells, steps }) {
-    let stride = Math.ceil(cells / SAMPLED_CELLS);
+  #sample(field) {
+    const { cells, steps } = field;
+    let stride = Math.ceil(cells / (isCostlyToSample(field) ? SAMPLED_STRIPS : SAMPLED_CELLS));
     while (commonFactor(stride, cells) > 1) ++stride;
     const stepStride = Math.ceil(steps / SAMPLED_STEPS);
     return {

@@ -256,6 +256,7 @@ export const QUANTITIES = {
   },
   rankError: {
     label: "Guaranteed rank error",
+    option: "ranks",
     legend: "error bound",
     isBound: true,
     needs: ["statistic"],
