@@ -255,7 +255,7 @@ def test_the_manifest_of_a_change_is_that_of_the_chosen_weights(
     page.open(page_link(cluster) + f"#scenario=new&quantity=paired&weights={first}")
     page.select("weights", "future")
     page.wait_for_caption("weighted by future")
-    name = f"{first}-new-epoch{cluster.status()['epoch']}-manifest.json"
+    name = f"{first}-new-future-epoch{cluster.status()['epoch']}-manifest.json"
     assert sorted(json.loads(page.saved("#manifest-save", name))["manifest"]) == [1, 3]
     assert page.text("manifest-size").startswith("2 runs")
 

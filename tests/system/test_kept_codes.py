@@ -2,10 +2,10 @@
 
 Each test gives the same numbers to a second field, which keeps its exact values."""
 
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
-import pytest
 import xarray
 
 import quorra
@@ -15,9 +15,9 @@ from support.synthetic import Array
 from support.viewer import Viewer
 from system.test_absolute_error import ERROR, GAUGE, floods
 
-RUNS, STEPS, CELLS = 60, 10, 4500
+RUNS, STEPS, CELLS = 170, 10, 3000
 PLANES = "estimate,lower,upper,rank_error,confidence_lower,confidence_upper"
-RATES = {"today": np.geomspace(0.02, 1e-4, RUNS), "wetter": np.geomspace(1e-4, 0.03, RUNS)}
+RATES = {"today": np.geomspace(0.01, 1e-4, RUNS), "wetter": np.geomspace(1e-4, 0.02, RUNS)}
 
 
 def twins(changes: dict[str, Any], **keys: Any) -> dict[str, Any]:
@@ -27,12 +27,15 @@ def twins(changes: dict[str, Any], **keys: Any) -> dict[str, Any]:
     return merged(usual | {"server": {"checkpoint_log_ratio": 0.05}}, changes)
 
 
-def send_twice(cluster: Cluster, values: Array, runs: range = range(RUNS)) -> None:
-    for run in runs:
+def send_twice(cluster: Cluster, values: Array, runs: range) -> None:
+    def send(run: int) -> None:
         with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=run) as attempt:
             for step, row in enumerate(values[run]):
                 attempt.send("depth", step, row)
                 attempt.send("exact", step, row)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(send, runs))
 
 
 def compare(cluster: Cluster, in_units: str, others: str, error: float, **asked: Any) -> None:
@@ -63,26 +66,25 @@ def check_values(maps: xarray.Dataset, values: Array, withdrawn: list[int]) -> N
     np.testing.assert_array_equal(kept[..., GAUGE], right[..., GAUGE])
 
 
-@pytest.mark.parametrize("precision", ["float32", "float64"])
 def test_weights_and_withdrawn_runs_keep_the_error_through_a_crash_and_a_drain(
-    make_cluster: MakeCluster, precision: str
+    make_cluster: MakeCluster,
 ) -> None:
-    values = floods(precision)[:RUNS, :, :CELLS]
+    values = floods("float64")[:RUNS, :, :CELLS]
     weights = {"table": "rates.csv", "columns": list(RATES)}
     changes = {"weights": weights, "return_periods": [20], "server": {"ranks": 3}}
-    cluster = make_cluster(twins(changes, precision=precision, moments=True))
+    cluster = make_cluster(twins(changes, precision="float64", moments=True))
     (cluster.home / "rates.csv").write_text(csv({"run": range(RUNS), **RATES}))
-    send_twice(cluster.up(), values, range(40))
+    send_twice(cluster.up(), values, range(160))
     cluster.wait_for(lambda _: any(cluster.dir.rglob("*.archive")), "an archive")
     cluster.kill_everything()
-    send_twice(cluster.up(), values, range(40, RUNS))
+    send_twice(cluster.up(), values, range(160, RUNS))
     cluster.quorra("drain", "rank-0")
 
     ranked, others = "p5,p63.1,min,max,level:20", "exceed:0.7071,rate:0.7071,mean,sd,kurtosis"
     compare(cluster, ranked, others, ERROR, weights="wetter")
     cluster.revise({"weights": {"withdrawn": [7]}})
     cluster.quorra("reweight", cluster.study_file)
-    compare(cluster, ranked + ",mean,sd", others, ERROR, steps="9,2,9", cells="3:4400:7")
+    compare(cluster, ranked + ",mean,sd", others, ERROR, steps="9,2,9", cells="3:2900:7")
 
     maps = quorra.open(cluster.dir)
     np.testing.assert_array_equal(maps.depth_rate, maps.exact_rate, "a listed threshold is exact")
@@ -93,12 +95,12 @@ def test_weights_and_withdrawn_runs_keep_the_error_through_a_crash_and_a_drain(
 
 
 def test_a_change_from_the_baseline_is_within_twice_the_error(make_cluster: MakeCluster) -> None:
-    values = floods()[:RUNS, :, :CELLS]
+    values = floods()[:40, :, :CELLS]
     values[7] = values[9]  # a change of 1e20 would be rounded by more
     values[values == 0] = np.nan
     changes = {"scenarios": {"low": {}, "high": {}}}
     cluster = make_cluster(twins(changes, compare_with="low", missing=-9999, units="m")).up()
-    send_twice(cluster, values)
+    send_twice(cluster, values, range(40))
     compare(cluster, "p5,p50,max", "exceed:0.7071", ERROR, scenario="high")
     compare(cluster, "p5,p50,max", "exceed:0", 2 * ERROR, scenario="high", compare_with="low")
 

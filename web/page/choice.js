@@ -1,5 +1,5 @@
 // What the viewer has chosen to see. It is kept in the address, so a link shows the same view.
-import { fieldNamed } from "./data/fields.js";
+import { fieldNamed, isDepth } from "./data/fields.js";
 import { QUANTITIES } from "./data/quantities.js";
 import { readNumber } from "./numbers.js";
 
@@ -48,8 +48,10 @@ export function firstChoice(study, surfaces) {
   const statistics = statisticsOf(study);
   const within = (low, high) => (value) => value >= low && value <= high;
   const plain = study.fields.find(({ place, derived }) => place === "mesh" && !derived);
-  const withRates = study.fields.filter(({ periods }) => periods.length > 0);
-  const rated = withRates.find((one) => !one.low_is_worse) ?? withRates[0];
+  // A total has no map to show.
+  const withRates = study.fields.filter(({ periods, cells }) => periods.length > 0 && cells > 1);
+  const rated =
+    withRates.find(isDepth) ?? withRates.find((one) => !one.low_is_worse) ?? withRates[0];
   const { sets, return_periods: periods } = study.weighting;
   const field = fieldNamed(study, given.get("field")) ?? rated ?? plain ?? study.fields[0];
   const view = firstView(field, surfaces);

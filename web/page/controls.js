@@ -106,6 +106,12 @@ function connectPlayer(page) {
     const pressed = document.activeElement;
     if (detail > 0 && pressed.matches("button, summary, [type=checkbox]")) pressed.blur();
   });
+  let pointedAt = null;
+  addEventListener("pointerdown", ({ target }) => (pointedAt = target.closest("select")));
+  addEventListener("change", ({ target }) => {
+    if (target === pointedAt) target.blur();
+    pointedAt = null;
+  });
 }
 
 export function showControls(page) {

@@ -65,4 +65,5 @@ export function sharpContext(canvas, width, height, density = devicePixelRatio) 
 }
 
 // How the name of a saved file begins.
-export const fileStem = (study, { scenario }) => [study.name, scenario].filter(Boolean).join("-");
+export const fileStem = (study, { scenario, weights }, { sets }) =>
+  [study.name, scenario, sets.length > 1 && weights].filter(Boolean).join("-");

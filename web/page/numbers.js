@@ -15,6 +15,13 @@ export function figure(value, digits = 4) {
   return (plain ? String(rounded) : rounded.toExponential().replace("e+", "e")).replace(/^-/, "−");
 }
 
+// Five, or as many more as tell apart a field's values from `low` to `high`, and show its error.
+export function digitsFor({ precision, absolute_error: error }, low, high) {
+  const finest = Math.min((high - low) / 100 || Infinity, error ?? Infinity);
+  const needed = Math.floor(Math.log10(Math.max(-low, high))) - Math.floor(Math.log10(finest)) + 1;
+  return clamp(needed || 0, 5, precision === "float32" ? 8 : 15);
+}
+
 function roundedUp(value, digits) {
   const nearest = Number(value.toPrecision(digits));
   if (!(nearest < value)) return nearest;

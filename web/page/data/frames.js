@@ -187,10 +187,9 @@ export class Frames {
   }
 
   #series({ field, cell }) {
-    const planes = this.#study.guaranteed ? ["estimate", "lower", "upper"] : ["estimate"];
-    if (fieldNamed(this.#study, field).sampling_error) {
-      planes.push("confidence_lower", "confidence_upper");
-    }
+    const { guaranteed, sampling_error: hasSamplingError } = fieldNamed(this.#study, field);
+    const planes = guaranteed ? ["estimate", "lower", "upper"] : ["estimate"];
+    if (hasSamplingError) planes.push("confidence_lower", "confidence_upper");
     return { field, cells: cell, planes: planes.join() };
   }
 }

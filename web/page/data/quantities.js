@@ -136,6 +136,8 @@ const paired = (statisticOf, nameOf, beyondZero, isRise) => ({
     partlyDry: () => "wet in only one of the two scenarios",
   },
   value: (i, [change]) => change[i],
+  caveat: (_, { scenario, compare_with: baseline }) =>
+    scenario === baseline ? "this is the baseline: choose another scenario" : "",
   title: (choice, _units, _earlier, field) =>
     `${field.name}, ${nameOf(choice)} of its change from ${field.compare_with}`,
   palette: () => "balance",

@@ -3,7 +3,7 @@
 import { hasDryMark } from "../data/fields.js";
 import { QUANTITIES } from "../data/quantities.js";
 import { byId, download, fileStem, sharpContext } from "../dom.js";
-import { figure, lowerBound, upperBound, withUnits } from "../numbers.js";
+import { digitsFor, figure, lowerBound, upperBound, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
 import { captionOf, drawFigure, headingOf, kindName } from "./figure.js";
 import { readAt } from "./paint.js";
@@ -103,8 +103,10 @@ export class MapView {
       if (reading) this.#handlers.onPicked(reading);
       travelled = null;
     };
-    canvas.onpointerleave = () => {
-      this.#pointer = travelled = null;
+    // A finger leaves as soon as it is lifted, so its readout stays until the next touch.
+    canvas.onpointerleave = ({ pointerType }) => {
+      travelled = null;
+      if (pointerType !== "touch") this.#pointer = null;
       this.#showReadout();
     };
     canvas.onwheel = (event) => {
@@ -134,11 +136,11 @@ export class MapView {
     const canvas = document.createElement("canvas");
     const context = sharpContext(canvas, ...this.#size, SAVED_DENSITY);
     drawFigure(context, this.#frame, this.#camera, this.#study);
-    const { choice, epoch } = this.#frame;
+    const { choice, field, epoch } = this.#frame;
     const { needs } = QUANTITIES[choice.quantity];
     const parts = [choice.quantity, ...needs.map((need) => choice[need])];
     const shows = parts.slice(choice.quantity === "percentile" ? 1 : 0).join("-");
-    const name = `${fileStem(this.#study, choice)}-${choice.field}-${shows}-step${choice.step}-epoch${epoch}.png`;
+    const name = `${fileStem(this.#study, choice, field)}-${choice.field}-${shows}-step${choice.step}-epoch${epoch}.png`;
     canvas.toBlob((blob) => download(name, blob));
   }
 }
@@ -153,11 +155,13 @@ function describe(reading, frame) {
   const quantity = QUANTITIES[choice.quantity];
   const bound = quantity.option === "rates" && field.low_is_worse ? lowerBound : upperBound;
   const isNever = field.never && reading.layers.every((one) => one[reading.pixel] === Infinity);
+  const isInUnits = !quantity.units && !quantity.legend;
+  const digits = isInUnits ? digitsFor(field, ...scale.range) : 5;
   const value = scale.names
     ? (scale.names[reading.value] ?? "none")
     : (reading.value === Infinity && !isNever && scale.infinity) ||
       (reading.value === -Infinity && quantity.minusInfinity) ||
-      withUnits((quantity.isBound ? bound : figure)(reading.value, 5), scale.units);
+      withUnits((quantity.isBound ? bound : figure)(reading.value, digits), scale.units);
   return [
     name ? `${value} (${name})` : value,
     reading.apart && "known to float32's seven digits, but not its rank",

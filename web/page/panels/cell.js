@@ -5,6 +5,7 @@ import {
   axisLabel,
   counted,
   describeStep,
+  digitsFor,
   figure,
   lowerBound,
   middleOf,
@@ -105,38 +106,45 @@ function bands(percentiles, field, step) {
   return [chart.element, anyDry ? note(gaps) : ""];
 }
 
-const written = (field, value, round) => (isDry(field, value) ? "dry" : round(value, 5));
-
-// `open` is what to write for an end that has no limit.
-function interval(field, low, high, open = "never") {
-  if (isDry(field, low) && isDry(field, high)) return "dry";
-  if (low === Infinity) return "never";
-  const end = (value, round) =>
-    Math.abs(value) === Infinity && !isDry(field, value) ? open : written(field, value, round);
-  return `${end(low, lowerBound)} to ${end(high, upperBound)}`;
+// Writes the figures of one step, all with as many digits as its percentiles need.
+function writerAt(percentiles, field, step) {
+  const levels = percentiles
+    .map(({ estimate }) => estimate[step])
+    .filter((value) => Number.isFinite(value) && !isDry(field, value));
+  const digits = digitsFor(field, Math.min(...levels), Math.max(...levels));
+  const written = (value, round = figure) => (isDry(field, value) ? "dry" : round(value, digits));
+  // `open` is what to write for an end that has no limit.
+  const interval = (low, high, open) => {
+    if (isDry(field, low) && isDry(field, high)) return "dry";
+    if (low === Infinity) return "never";
+    const end = (value, round) =>
+      Math.abs(value) === Infinity && !isDry(field, value) ? open : written(value, round);
+    return `${end(low, lowerBound)} to ${end(high, upperBound)}`;
+  };
+  return { written, interval };
 }
 
 function trueFigures(percentiles, field, uncounted, step) {
+  const { interval } = writerAt(percentiles, field, step);
   const rows = percentiles
     .toReversed()
     .map(({ name, confidence_lower: lower, confidence_upper: upper }) => [
       name,
-      interval(field, lower[step], upper[step], "no limit"),
+      interval(lower[step], upper[step], "no limit"),
     ]);
   const allowance = uncounted ? `, allowing for ${counted(uncounted, "uncounted run")}` : "";
   return table(["True", `95% confidence interval${allowance}`], rows);
 }
 
 function figures(percentiles, field, step) {
+  const { written, interval } = writerAt(percentiles, field, step);
   const rows = percentiles
     .toReversed()
     .map(({ name, estimate, lower, upper, exact }) => [
       name,
-      ...(exact ? [written(field, exact[step], figure)] : []),
-      written(field, estimate[step], figure),
-      lower
-        ? interval(field, lower[step], upper[step], field.never ? "never" : "no limit")
-        : "none",
+      ...(exact ? [written(exact[step])] : []),
+      written(estimate[step]),
+      lower ? interval(lower[step], upper[step], field.never ? "never" : "no limit") : "none",
     ]);
   const values = percentiles[0].exact ? ["Exact", "Estimate"] : ["Estimate"];
   values[0] = axisLabel(values[0], field.units);

@@ -1,7 +1,7 @@
 // For a gauge, or a field that keeps its values: saves those of the chosen cell, beside each run's parameters.
 import { unframe } from "../data/api.js";
 import { runsChosen } from "../data/weights.js";
-import { byId, download, fill } from "../dom.js";
+import { byId, download, fileStem, fill } from "../dom.js";
 
 // A spreadsheet would take some texts for formulas.
 function quoted(value) {
@@ -37,7 +37,10 @@ export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
     const lines = [["run", ...study.parameters, ...columns].map(quoted), ...rows].map(
       (row) => `${row}\n`,
     );
-    download(`${study.name}-epoch${epoch}-${field.name}-${choice.cell}.csv`, new Blob(lines));
+    download(
+      `${fileStem(study, choice, field)}-epoch${epoch}-${field.name}-${choice.cell}.csv`,
+      new Blob(lines),
+    );
   };
   button.onclick = () =>
     save().catch(({ message }) => fill(byId("mistyped"), `The runs were not saved: ${message}`));

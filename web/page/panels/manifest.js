@@ -9,7 +9,7 @@ export function showManifest(frame, study, total) {
   const canvas = byId("manifest-chart");
   const wanted = String([
     epoch,
-    choice.scenario,
+    fileStem(study, choice, field),
     baseline,
     [...leftOut],
     field.keep_values,
@@ -40,7 +40,7 @@ export function showManifest(frame, study, total) {
       left_out: leftOut.size > 0 ? [...leftOut] : undefined,
       weighting,
     });
-    download(`${fileStem(study, choice)}-epoch${epoch}-manifest.json`, new Blob([text]));
+    download(`${fileStem(study, choice, field)}-epoch${epoch}-manifest.json`, new Blob([text]));
   };
 }
 
