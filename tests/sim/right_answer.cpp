@@ -234,13 +234,15 @@ class Answering {
   }
 
   // The estimate is the figure of the `known` values but for rounding, and the bounds hold the true
-  // one.
+  // one. If those values have no such figure, as when all are in one bin, the bounds are NaN too.
   void add_weighted_moments(const MapQuestion& question,
                             const std::vector<std::vector<Real>>& known) {
     for (const estimator::Statistic& statistic : question.statistics) {
       for (const Plane plane : question.planes) {
-        for (const std::vector<Real>& values : plane == Plane::kEstimate ? known : series_) {
-          const Moment moment = exact_moment(values, statistic.kind);
+        for (size_t cell = 0; cell < series_.size(); ++cell) {
+          Moment moment = exact_moment(known[cell], statistic.kind);
+          if (plane != Plane::kEstimate && !std::isnan(moment.value))
+            moment = exact_moment(series_[cell], statistic.kind);
           const auto value = static_cast<Real>(moment.value);
           const double slack = 2 * std::numeric_limits<Real>::epsilon() * double(moment.scale);
           RightAnswer::Range range = {value - slack, value + slack};
