@@ -49,6 +49,7 @@ PREPARATIONS = {
         "first_in('case/link')",
     ),
     "made": ("edit('made', '12')", "first_in('made', 'beside')"),
+    "made.out": ("edit('made.out', '12')", "first_in('made.out', 'beside')"),
     "form/made": ("edit('form/made', '12')", "first_in('form/made', 'beside')"),
 }
 
@@ -141,6 +142,48 @@ def test_a_job_that_is_killed_before_it_has_prepared_costs_only_itself(
 def test_a_log_of_the_preparation_may_differ_from_job_to_job(make_cluster: MakeCluster) -> None:
     prepare = "edit('case/deck', '12'); edit('case/log.blockMesh', f'PID {os.getpid()} {step}')"
     assert_whole(study_of(make_cluster, prepare, "first_in('case/deck')"))
+
+
+def after_attach(name: str, when: str = "step == 0") -> str:
+    return f"({when} and edit({name!r}, '12')) or first_in({name!r}, 'beside')"
+
+
+GOES_ON_FROM_ITS_STATE = (
+    "[value := first_in('state', 'beside') if step else 12, edit('state', str(value))][0]"
+)
+
+
+@pytest.mark.parametrize(
+    "read", [after_attach("made"), GOES_ON_FROM_ITS_STATE], ids=["once", "by each job"]
+)
+def test_a_file_that_is_made_at_the_top_after_attach_reaches_every_later_job(
+    make_cluster: MakeCluster, read: str
+) -> None:
+    prepare = "if attempt == 2: os.kill(os.getpid(), 9)"
+    assert_whole(study_of(make_cluster, prepare, read, max_attempts=2))
+
+
+@pytest.mark.parametrize("name", ["own/made", "form/made"])
+def test_one_that_is_made_in_a_folder_that_no_job_inherits_is_asked_about(
+    make_cluster: MakeCluster, name: str
+) -> None:
+    prepare = "os.makedirs('own', exist_ok=True)"
+    assert_asks(study_of(make_cluster, prepare, after_attach(name)), name, "kept")
+
+
+def test_so_is_what_only_the_second_job_prepares(make_cluster: MakeCluster) -> None:
+    prepare = "if step == 1: edit('made', '12')"
+    read = "first_in('made', 'beside') if step else 12"
+    assert_asks(study_of(make_cluster, prepare, read), "made", "kept")
+
+
+def test_a_preparation_may_insist_on_new_names(make_cluster: MakeCluster) -> None:
+    prepare = (
+        "os.mkdir('own[1]'); log = open('listing', 'x'); os.symlink('beside', 'current'); "
+        "edit(f'job-{os.getpid()}.out', '')"
+    )
+    read = "edit(f'own[1]/at-{step / 2:g}', '') or print(step, file=log, flush=True) or 12"
+    assert_whole(study_of(make_cluster, prepare, read))
 
 
 LISTED = "first_in(Path('{}').read_text(), 'beside')"

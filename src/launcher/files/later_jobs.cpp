@@ -31,7 +31,7 @@ struct JobStart {
   std::vector<Placed> copies;  // whose state shows a change, so that they need not be read
   LeftInputs others;           // its templates, links and folders, as they were given
   LeftInputs earlier;          // what the run's earlier jobs prepared
-  LeftInputs kept;             // or what it was given of that
+  LeftInputs kept;             // what it was given of their changes, or of their files at the top
   bool is_first = true;
   bool is_checked = false;
   QUORRA_FIELDS(copies, others, earlier, kept, is_first, is_checked)
@@ -101,13 +101,12 @@ class Carrier {
 
   // What was prepared beside an altered input, such as a marker, would contradict the fresh one.
   void carry_results(const std::vector<Placed>& placed) {
-    const JobStart before = read_note<JobStart>(last_.work_dir, kStartNote).value_or(JobStart());
-    start_.earlier.inputs = before.earlier.inputs;
+    before_ = read_note<JobStart>(last_.work_dir, kStartNote).value_or(JobStart());
+    attached_ = study::Attachment::of(last_.work_dir);
+    start_.earlier.inputs = before_.earlier.inputs;
     for (const auto& [path, digest] : last_.end.altered.inputs) {
       if (last_.has_saved) start_.earlier.add(path, digest);
     }
-    if (before.is_first)
-      attached_ = study::FileState::of(note_of_job(last_.work_dir, study::kAttachedNote));
     std::set<fs::path> folders, altered;
     for (const Placed& one : placed) {
       if (one.kind == Kind::kFolder && !one.original.empty()) folders.insert(one.path);
@@ -128,7 +127,7 @@ class Carrier {
   }
 
  private:
-  // kOwn is the work directory's top or a template, whose new files are no results.
+  // kOwn is the work directory's top or a template, whose new files are not collected.
   enum class Place : uint8_t { kKept, kResults, kAltered, kOwn };
 
   void carry_new_files(const fs::path& folder, Place place) {
@@ -144,30 +143,45 @@ class Carrier {
     }
   }
 
+  // Each file that the last job made is either given to this one, or must be made by it again.
   void carry(const fs::path& path, Place place, bool is_in_an_input) {
     const fs::path from = last_.work_dir / path;
-    // `quorra feed` would take an earlier job's output for a trial's.
-    if (hints_.feed(path) || path.filename() == "__pycache__") return;
+    if (path.filename() == "__pycache__") return;
     const fs::file_type type = type_of(from);
+    // `quorra feed` would take an earlier job's output for a trial's.
+    const bool is_fed = hints_.feed(path);
     if (type == fs::file_type::directory) {
       const std::vector<fs::path> inner = list_folder(from);
       for (const fs::path& one : inner) carry(path / one.filename(), place, false);
       if (!inner.empty()) return;
     }
-    // Each job may make its links anew, which would fail if they were there.
-    const bool is_given =
-        place == Place::kKept ||
-        (place != Place::kOwn &&
-         (!is_in_an_input || type == fs::file_type::regular || type == fs::file_type::directory));
     if (type == fs::file_type::not_found || start_.earlier.find(path)) return;
-    if (!is_given) {
-      if (is_prepared(from) && !may_be_a_log(path, true))
-        start_.earlier.add(path, LeftInputs::kAnything);
-    } else if (place == Place::kAltered && is_prepared(from)) {
-      if (!may_be_a_log(path, false)) start_.earlier.add(path, last_.end.altered.digest_of(from));
-    } else if (place != Place::kKept || !give_with_own_tree(path)) {
+    const bool is_file = type == fs::file_type::regular;
+    // A preparation may fail if it finds its folders or links there already.
+    const bool is_withheld = place == Place::kOwn
+                                 ? !is_file || !is_output_at_the_top(path)
+                                 : is_in_an_input && !is_file && type != fs::file_type::directory;
+    if (place == Place::kKept) {
+      if (!is_fed && !give_with_own_tree(path)) give(path, type);
+    } else if (is_prepared(from) && (is_withheld || place == Place::kAltered)) {
+      may_be_a_log(path, is_withheld)
+          ? start_.earlier.add_series(path)
+          : start_.earlier.add(
+                path, is_withheld ? LeftInputs::kAnything : last_.end.altered.digest_of(from));
+    } else if (is_withheld || is_fed) {
+      if (last_.has_saved && !is_litter(path)) start_.earlier.add_series(path);
+    } else if (place == Place::kOwn) {
+      start_.kept.add(path, LeftInputs::kAnything);
+      if (!give_with_own_tree(path)) give(path, type);
+    } else {
       give(path, type);
     }
+  }
+
+  // Whether some job made it after it had attached.
+  bool is_output_at_the_top(const fs::path& path) const {
+    return !path.has_parent_path() &&
+           (before_.kept.find(path) || (attached_ && !attached_->names.contains(path)));
   }
 
   // A link or a text that spells the last job's tree would lead this job to a tree without inputs.
@@ -199,8 +213,8 @@ class Carrier {
 
   bool is_prepared(const fs::path& path) const {
     struct stat status {};
-    return attached_ && ::lstat(reach(path).c_str(), &status) == 0 &&
-           status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec < attached_->written_ns;
+    return before_.is_first && attached_ && ::lstat(reach(path).c_str(), &status) == 0 &&
+           status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec < attached_->time_ns;
   }
 
   void give(const fs::path& path, fs::file_type type) const {
@@ -223,7 +237,8 @@ class Carrier {
   const LastJob& last_;
   const Hints& hints_;
   JobStart& start_;
-  std::optional<study::FileState> attached_;  // if the last job was the run's first
+  JobStart before_;  // these two are of the last job
+  std::optional<study::Attachment> attached_;
 };
 
 }  // namespace
