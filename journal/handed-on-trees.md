@@ -51,6 +51,22 @@ A hundred runs of 4 s went at once, so 25 a second was the most. Each row is one
 
 The three parts of the second row were not measured apart. Nor were the two of the third.
 
+## What a tester who had not written it found
+
+Each run of a study compared its files with the first run's, and then did one of eleven things to them: it changed modes, put a time back after a write, swapped two files, wrote through `mmap`, replaced a folder by a link, and so on. See `tests/system/test_handed_on_trees.py`.
+Three kinds of thing [reached a later run](bugs/a-process-follows-its-tree-to-the-next-run.md).
+
+| What reached it | The rule now |
+|---|---|
+| The writes of a process that a run had left in a session of its own, with none of the job's variables. It had a folder of the tree as its current one, or an input open. So did those of a shell that the user had left there. | A returned tree waits until the launcher has gone through `/proc`. If any process is in it, it is removed. |
+| The same, from a process that the launcher cannot see, as on another node. | A job's watcher adopts the job's orphans. If any is left when the command ends, the tree is not handed on. |
+| An extended attribute of a folder, which is also where an access list is kept. | A folder's stamp has a digest of those, which is compared whenever its times have moved. |
+
+One search serves all the trees that are waiting, and the launcher then rests nine times as long as it took, unless it has no tree to give. So a machine with 10,000 solvers spends at most a tenth of a core on it.
+To give each attempt new folders, and move the files over, would need no search. But it costs a change for each file, and an open file would still follow.
+
+A shell that the user leaves in a work directory on a login node is seen by neither, and the guide says so.
+
 ## What it costs
 
 - After `finish`, a place that no script spells is a link to an empty folder, and no longer a folder. `shutil.rmtree` refuses it, and `pwd -P` there gives another path. Links lead back from its parent, so `../out/../project` still works.

@@ -31,7 +31,13 @@ After the first job, a folder that has data but no module and no output takes no
 
 `quorra feed` imports none of the solver's modules. So if a fed package uses `importlib`, all its modules count as data.
 
+**Folders beside a lone module.** Such a module may compute the name of its data's folder, so every folder beside it of up to 2,000 entries is recorded. But those may be any other work of the user's. So a change there is refused only once the file has been read, which its time of access shows on a local disk.
+The launcher reads with `O_NOATIME`, and a running attempt compares that time before it counts. Elsewhere the change is refused at once. To refuse always would stop a study for an edit in `archive`. To parse the module for computed names would be one more guess.
+
+**A file that appears during a first attempt** was taken for an output, and [runs counted with and without it](bugs/a-computed-name-in-a-package-mixes-two-models.md). Nothing says who wrote it, but the maps need only that all the runs had it. So an attempt that began before the first job had ended does not count if such a file has appeared meanwhile.
+Its run is spared a second time, and a file that has the run's number in its name is taken for a result at once. The cost falls on a package that writes a table of a fixed name in its own folder, outside any cache: its first attempts are made twice. To ask the user would have stopped each such study instead.
+
 ## Limits
 
-Data of a new kind that the user adds during the first job is taken for an output. So is a numbered file of a new kind that is added beside modules or outputs while the launcher runs. In a package that only the job finds, so is data that the user edits before the first job has reported it.
+Once a kind of file has appeared during the first job, later files of that kind and edits of them are taken for the runs' own. So is a numbered file of a new kind that is added beside modules or outputs while the launcher runs.
 A run that rewrites a recorded file stops the study, since another run may be reading it.

@@ -159,7 +159,7 @@ OTHER_NODE = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm; e
 FAR_SOLVER = [sys.executable, "../a/b/c/bin/solver.py", "{home}"]
 ASKS_ANOTHER_NODE = f"""
 folder = pathlib.Path(__file__).parent.parent / "RAIN".lower()
-(home / "STARTED".lower()).touch()
+(home / "started").touch()
 send(run + len(os.popen({shlex.join(OTHER_NODE)!r} + f" cat {{folder}}/0.dat").read()) - 1)
 """
 ONLY_THE_SECOND_RANK_LOOKS = """
@@ -179,15 +179,37 @@ def move_far_away(cluster: Cluster, files_above: int) -> None:
         (cluster.home / f"../a/b/c/rain/{number}.dat").write_text("1")
 
 
-@pytest.mark.parametrize("files", [1, 2001])
-def test_a_job_of_several_nodes_gets_all_that_its_script_can_reach_or_never_starts(
-    make_cluster: MakeCluster, request: pytest.FixtureRequest, files: int
-) -> None:
-    cluster = study_of(make_cluster, ASKS_ANOTHER_NODE, scheduler="packed", command=FAR_SOLVER)
+def study_of_two_nodes(
+    make_cluster: MakeCluster, request: pytest.FixtureRequest, files: int, **runs: int
+) -> Cluster:
+    keys = {"scheduler": "packed", "command": FAR_SOLVER} | runs
+    cluster = study_of(make_cluster, ASKS_ANOTHER_NODE, **keys)
     give_scheduler(cluster, request, "packed")
     cluster.revise({"runs": {"packed": {"ranks": 2, "launch": ["env", "HOSTS={hosts}"]}}})
     (cluster.home / "nodes").write_text("127.0.0.2 1\n127.0.0.3 1\n")
     move_far_away(cluster, files)
+    return cluster
+
+
+def test_a_job_of_several_nodes_is_asked_only_about_files_that_were_there_at_first(
+    make_cluster: MakeCluster, request: pytest.FixtureRequest
+) -> None:
+    cluster = study_of_two_nodes(make_cluster, request, 1, count=1)
+    (cluster.home / "started").write_text("an input, perhaps")
+    run_without_times_of_access(cluster, check=False)
+    assert '"started"]' in (cluster.dir / "logs/launcher.log").read_text()
+    (cluster.home / "started").unlink()
+    run_without_times_of_access(cluster)
+    cluster.revise({"runs": {"count": 2}})
+    run_without_times_of_access(cluster)
+    assert_each_run_sent_its_number(cluster)
+
+
+@pytest.mark.parametrize("files", [1, 2001])
+def test_a_job_of_several_nodes_gets_all_that_its_script_can_reach_or_never_starts(
+    make_cluster: MakeCluster, request: pytest.FixtureRequest, files: int
+) -> None:
+    cluster = study_of_two_nodes(make_cluster, request, files)
     run_without_times_of_access(cluster, check=files == 1)
     if files == 1:
         assert_each_run_sent_its_number(cluster)

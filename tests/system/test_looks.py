@@ -1,5 +1,6 @@
 """The user's look at a running attempt harms nothing, and hides nothing that the run did."""
 
+import contextlib
 import shlex
 import subprocess
 
@@ -94,6 +95,27 @@ def test_a_look_hides_no_input_that_the_run_passes_over(
     cluster = study_of(make_cluster, lines)
     assert look_at(cluster) == 1
     assert "0 of 2 runs counted" in said(cluster) and '"rain.dat"' in said(cluster)
+
+
+@pytest.mark.parametrize("line", [LOOKS, "exec sleep 60"], ids=["has left", "stays idle"])
+def test_nor_a_walk_that_the_run_makes_later(make_cluster: MakeCluster, line: str) -> None:
+    cluster = study_of(make_cluster, f"{ENTRIES}{WAITS}\ntime.sleep(5)\nsend(run + {WALKS} - 1)")
+    (cluster.home / "rain.dat").write_text("1")
+    running = cluster.start_run()
+    wait_for_all(cluster, "ready")
+    with contextlib.ExitStack() as shells:
+        for folder in cluster.dir.glob("runs/[01]/1"):
+            shell = subprocess.Popen(line, shell=True, cwd=folder, stdout=subprocess.DEVNULL)
+            shells.callback(shell.kill)
+        (cluster.home / "go").touch()
+        assert running.wait(TIMEOUT_S) == 1
+    assert "0 of 2 runs counted" in said(cluster) and '"rain.dat"' in said(cluster)
+
+
+def test_a_shell_may_stay_in_the_directory_and_walk_later(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, WAITS + "send(run)")
+    assert look_at(cluster, line="test $(pwd -P | grep -c /0-1/) = 0 || sleep 5; du; true") == 0
+    assert attempts_started(cluster) == [(0, 1), (1, 1)]
 
 
 # bindfs does not set a time of access unless it is given the time of writing too.

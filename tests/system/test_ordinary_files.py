@@ -84,6 +84,8 @@ COUNTS = "send(run + len(os.popen({line}).readlines()) - 1)"
         ("links", "'tar cf - rain | tar tf - | grep dat'"),
         ("links", "'find rain -type f; test -d ../rain'"),
         ("templates", "'find ../rain -type f'"),
+        ("links", "'tar cf - rain | tar tf - | grep dat; test -d ../rain'"),
+        ("templates", "'tar cf - ../rain | tar tf - | grep dat'"),
     ],
 )
 def test_a_listed_folder_outside_the_project_is_no_link_to_pass_over(
@@ -94,3 +96,18 @@ def test_a_listed_folder_outside_the_project_is_no_link_to_pass_over(
     (cluster.home / "../rain/1.dat").write_text("1")
     cluster.run()
     assert_each_run_sent_its_number(cluster)
+
+
+@pytest.mark.parametrize("name", ["rain", "../rain"])
+def test_a_script_that_archives_and_writes_such_a_folder_must_use_one_name(
+    make_cluster: MakeCluster, name: str
+) -> None:
+    line = f"'echo 1 >../rain/1.dat; tar cf - {name} | tar tf - | grep dat'"
+    cluster = study_of(make_cluster, COUNTS.format(line=line), links=["../rain"])
+    (cluster.home / "../rain").mkdir()
+    done = cluster.run(check=name == "../rain")
+    if name == "rain":
+        assert "Use only one of the two names" in " ".join(done.stderr.split())
+        assert "0 of 2 runs counted" in done.stdout
+    else:
+        assert_each_run_sent_its_number(cluster)

@@ -10,7 +10,8 @@ import pytest
 import xarray
 
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
-from support.given_values import counted_runs
+from support.given_values import counted_runs, saved
+from support.launched import attempts_started
 from system.test_work_dirs import study_of
 
 # What setuptools leaves for a project without a src folder, in short.
@@ -339,6 +340,75 @@ def test_an_edit_in_a_folder_that_a_lone_module_names_is_refused(
     assert "2 of 2 runs counted" in extend(cluster, 2).stdout
     (tables / "manning.dat").write_text("22")
     assert "manning.dat was changed" in extend(cluster, 3).stderr
+
+
+def with_a_lone_module(
+    make_cluster: MakeCluster, finder: str, lines: str, **runs: Any
+) -> tuple[Cluster, Path]:
+    code = "K = max(float(one.read_text()) for one in (HERE / LAW).glob('*.dat'))"
+    cluster, package = study_with_package(make_cluster, finder, code, lines, **runs)
+    (package / "__init__.py").rename(package.parent / "flood.py")
+    return cluster, package.rename(package.parent / "manning")
+
+
+@pytest.mark.parametrize("finder, name", [("launcher", "manning.dat"), ("job", "weir.dat")])
+def test_so_is_one_in_a_folder_whose_name_it_computes(
+    make_cluster: MakeCluster, finder: str, name: str
+) -> None:
+    cluster, tables = with_a_lone_module(make_cluster, finder, IMPORTS_LATE, count=1)
+    (cluster.home / "go").touch()
+    cluster.run()
+    (tables / name).write_text("22")
+    refused = extend(cluster, 2)
+    assert f"{name} was " in refused.stderr and "--same-model" in refused.stderr
+    assert list(counted_runs(cluster.up())) == [0]
+
+
+def test_and_one_that_is_made_there_while_a_run_is_at_work(make_cluster: MakeCluster) -> None:
+    cluster, tables = with_a_lone_module(
+        make_cluster, "launcher", IMPORTS_LATE, concurrency=1, overlap=False
+    )
+    running = cluster.up().start_run()
+    wait_until((cluster.home / "began-1").exists, "the second run")
+    (tables / "manning.dat").write_text("22")
+    (cluster.home / "go").touch()
+    assert running.wait(TIMEOUT_S) != 0
+    assert list(counted_runs(cluster)) == [0]
+
+
+HAS_READ_ALREADY = """
+import flood
+(home / "began").touch()
+while not (home / "go").exists():
+    time.sleep(0.05)
+send(flood.K)
+"""
+
+
+@pytest.mark.parametrize(
+    "finder, name", [("launcher", "weir.csv"), ("job", "weir2.csv"), ("launcher", "new/weir.csv")]
+)
+def test_no_run_counts_without_a_new_kind_of_file_that_came_during_the_first_job(
+    make_cluster: MakeCluster, finder: str, name: str
+) -> None:
+    code = "K = max(float(one.read_text()) for one in HERE.rglob('*.[cd][sa]*'))"
+    cluster, package = study_with_package(
+        make_cluster, finder, code, HAS_READ_ALREADY, concurrency=1, overlap=False
+    )
+    running = cluster.start_run()
+    wait_until((cluster.home / "began").exists, "the first run")
+    (package / name).parent.mkdir(exist_ok=True)
+    (package / name).write_text("22")
+    (cluster.home / "go").touch()
+    assert running.wait(TIMEOUT_S) == 0
+    assert saved(cluster).depth_values[:, 0, 0].values.tolist() == [22, 22]
+
+
+def test_results_that_have_their_runs_number_cost_no_attempt(make_cluster: MakeCluster) -> None:
+    code = "(HERE / 'out' / RUN).mkdir(parents=True); (HERE / f'peak-00{RUN}.csv').touch()"
+    cluster, _ = study_with_package(make_cluster, "launcher", code, "import flood\nsend(1)")
+    cluster.run()
+    assert attempts_started(cluster) == [(0, 1), (1, 1)]
 
 
 @pytest.mark.parametrize("name", ["weir.csv", "weir2.csv", "plot.png"])

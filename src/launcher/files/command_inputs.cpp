@@ -168,15 +168,24 @@ void plan_own_files(const study::Study& study, TreePlan& plan) {
 
 struct Outsider {
   fs::path real;
-  fs::path way;  // from the work directory, if runs.links gives it so
+  fs::path way;  // from the work directory, if the study file gives it so
+  bool is_template = false;
 };
 
 // Programs such as find, tar and gunzip pass over a link. So the path that works by hand is the
-// true one, unless the scripts have its last name and nothing that leads up to it.
-bool keeps_its_path(const fs::path& way, const Hints& hints) {
-  const auto down = std::ranges::find_if(way, [](const fs::path& name) { return name != ".."; });
-  return down != way.end() &&
-         (!hints.words.contains(way.filename()) || hints.places.contains(*down));
+// true one, unless the scripts have its last name and nothing that leads up to it. If they have
+// both, and such a program, both are true. A template's path in the command has been replaced.
+void give_both_names(const fs::path& name, const Outsider& one, const std::string& line,
+                     TreePlan& plan) {
+  const Hints& hints = plan.hints();
+  const auto down = std::ranges::find_if(one.way, [](const auto& part) { return part != ".."; });
+  const bool has_a_path = down != one.way.end();
+  const bool has_its_path = has_a_path && hints.places.contains(*down);
+  const bool has_its_name = hints.words.contains(name) && !hints.only_above.contains(name);
+  const bool stays = has_a_path && !one.is_template && (has_its_path || !has_its_name);
+  const bool needs_both =
+      has_its_path && (one.is_template ? line.find(one.way) == line.npos : has_its_name);
+  plan.put_under_name(one.real, name, stays, needs_both && hints.make_an_archive());
 }
 
 // Returns those that the work directory is to have under their last names.
@@ -280,11 +289,10 @@ PlannedCommand plan_inputs(const study::Study& study, const Templates& templates
   std::map<fs::path, Outsider> places = plan_links(study, values, plan);
   for (const Templates::File& file : templates.files()) {
     if (file.is_listed && is_outside(file.name) && file.link.empty())
-      places[file.place] = {file.real};
+      places[file.place] = {file.real, file.name.is_absolute() ? "" : normal(file.name), true};
   }
   plan.complete(line);
-  for (const auto& [name, one] : places)
-    plan.put_under_name(one.real, name, keeps_its_path(one.way, plan.hints()));
+  for (const auto& [name, one] : places) give_both_names(name, one, line, plan);
   command.may_write_beside_itself |=
       plan.is_found_by_its_code() || plan.hints().ask_for_the_project();
   return command;

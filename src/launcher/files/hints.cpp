@@ -9,6 +9,8 @@
 namespace quorra::launcher {
 namespace {
 
+constexpr char kEndsOfPaths[] = " \t\r\n\"'`;:,&|<>()";
+
 // Those that have a letter. They may have these `marks` too.
 void add_words(std::string_view text, std::string_view marks, std::set<std::string>& words) {
   const auto is_in_word = [&](unsigned char letter) {
@@ -47,8 +49,15 @@ Hints Hints::of(std::string_view text, bool is_code) {
     return hints;
   }
   add_words(text, "_.+-", hints.words);
-  add_after("../", "/ \t\r\n\"'`;:,&|<>()", "_.+-", hints.places);
+  add_after("../", std::string("/") + kEndsOfPaths, "_.+-", hints.places);
   for (std::string up = "../"; text.find(up) != text.npos; up += "../") ++hints.levels;
+  std::set<std::string> others;
+  for (size_t end = 0, at = 0; hints.levels > 0 && end != text.npos;) {
+    add_words(text.substr(end, (at = text.find("../", end)) - end), "_.+-", others);
+    end = text.find_first_of(kEndsOfPaths, at);
+  }
+  std::ranges::set_difference(hints.words, hints.levels > 0 ? others : hints.words,
+                              std::inserter(hints.only_above, hints.only_above.end()));
   if (!is_code) return hints;
   for (const char* start : {"import ", "import_module(", "-m "})
     add_after(start, "\n#;", "_", hints.modules);
@@ -81,6 +90,11 @@ Hints Hints::of(std::string_view text, bool is_code) {
 }
 
 void Hints::add(const Hints& other) {
+  std::erase_if(only_above, [&](const std::string& word) {
+    return other.words.contains(word) && !other.only_above.contains(word);
+  });
+  std::ranges::copy_if(other.only_above, std::inserter(only_above, only_above.end()),
+                       [&](const std::string& word) { return !words.contains(word); });
   words.insert(other.words.begin(), other.words.end());
   modules.insert(other.modules.begin(), other.modules.end());
   quoted.insert(other.quoted.begin(), other.quoted.end());
@@ -98,6 +112,12 @@ bool Hints::use_a_container() const {
   const auto has = [&](const char* word) { return words.contains(word); };
   return std::ranges::any_of(std::array{"apptainer", "docker", "podman", "singularity", "unshare"},
                              has);
+}
+
+bool Hints::make_an_archive() const {
+  const auto has = [&](const char* word) { return words.contains(word); };
+  return looks_unseen ||
+         std::ranges::any_of(std::array{"tar", "bsdtar", "tarfile", "cpio", "rsync", "du"}, has);
 }
 
 bool Hints::feed_from_a_container() const { return words.contains("feed") && use_a_container(); }

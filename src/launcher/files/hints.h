@@ -17,6 +17,7 @@ struct Hints {
   std::set<std::string> modules;      // that it may import
   std::set<std::string> quoted;       // the names that its strings begin with
   std::set<std::string> places;       // worth a copy before any run has tried them
+  std::set<std::string> only_above;   // the words that it has only in paths which begin with ../
   std::set<std::string> overwritten;  // by a shell
   size_t levels = 0;                  // the most that any of their paths goes up
   bool finds_itself = false;          // so it may use its own folder
@@ -29,6 +30,7 @@ struct Hints {
   static Hints of(std::string_view text, bool is_code);
   void add(const Hints& other);
   bool use_a_container() const;
+  bool make_an_archive() const;  // which takes a link for a link
   // Then nothing of Quorra's runs where the solver does.
   bool feed_from_a_container() const;
   // From the batch system, or from git.

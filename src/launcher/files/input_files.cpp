@@ -29,7 +29,9 @@ bool is_named_as(const fs::path& path, std::initializer_list<const char*> patter
 }
 
 std::string part_of(const fs::path& file, uint64_t start, size_t most) {
-  const Descriptor input(open_file(file.c_str(), O_RDONLY | O_NONBLOCK));
+  // So that a time of access shows whether a run has read it. Only the owner may ask for that.
+  Descriptor input(open_file(file.c_str(), O_RDONLY | O_NONBLOCK | O_NOATIME));
+  if (!input && errno == EPERM) input = Descriptor(open_file(file.c_str(), O_RDONLY | O_NONBLOCK));
   if (!input && !is_no_path(errno)) throw FileError("read", file, errno);
   std::string bytes(input ? most : 0, '\0');
   for (size_t got = 0; got < bytes.size();) {

@@ -22,6 +22,7 @@ constexpr char kToolsVariable[] = "QUORRA_JOB_TOOLS";  // from the work director
 constexpr char kMarksVariable[] = "QUORRA_JOB_MARKS";  // likewise, and never a full path
 constexpr char kTools[] = ".quorra-tools";
 constexpr char kMarks[] = ".running";
+constexpr char kLeftovers[] = ".leftovers";
 // Debian's sh would drop the functions that a script exports for -exec. With -p, bash passes them
 // on, and reads no BASH_ENV.
 constexpr char kTool[] = R"sh(#!/bin/bash -p
@@ -77,6 +78,15 @@ fs::path begin_command() {
   ::mkdir(marks, 0755);
   std::ofstream(mark).close();
   return mark;
+}
+
+void note_leftovers(const fs::path& mark) {
+  if (!mark.empty()) std::ofstream(mark.parent_path().parent_path() / kLeftovers).close();
+}
+
+bool may_have_leftovers(const fs::path& top) {
+  return state_of_command(top) == CommandState::kRunningOrKilled ||
+         is_there_now(top / kTools / kLeftovers);
 }
 
 CommandState state_of_command(const fs::path& top) {

@@ -21,6 +21,11 @@ void add_tools(const std::filesystem::path& top, JobSpec& spec, bool is_guarded,
 // be removed only if the command ends by itself.
 std::filesystem::path begin_command();
 
+// For a watcher whose command has ended before some of its processes.
+void note_leftovers(const std::filesystem::path& mark);
+// Also if a watcher was killed, and so could not tell. Throws FileError.
+bool may_have_leftovers(const std::filesystem::path& top);
+
 enum class CommandState : uint8_t { kUnwatched, kRunningOrKilled, kEnded };
 // Throws FileError.
 CommandState state_of_command(const std::filesystem::path& top);

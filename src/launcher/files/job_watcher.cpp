@@ -62,9 +62,18 @@ pid_t start_relay(int numbers) {
 
 // It stays a zombie, so that the relay cannot signal another process of that id.
 bool has_ended(pid_t child) {
-  siginfo_t info = {};
-  checked(::waitid(P_PID, child, &info, WEXITED | WNOHANG | WNOWAIT));
-  return info.si_pid != 0;
+  while (true) {
+    siginfo_t info = {};
+    checked(::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT));
+    if (info.si_pid == 0 || info.si_pid == child) return info.si_pid == child;
+    ::waitpid(info.si_pid, nullptr, 0);  // an orphan of the job's, or the relay
+  }
+}
+
+bool has_children() {
+  pid_t ended = 0;
+  while ((ended = ::waitpid(-1, nullptr, WNOHANG)) > 0) continue;
+  return ended == 0;
 }
 
 // A signal to stop is marked before it is taken, so bindings/python/quorra/feed/ending.py always
@@ -84,6 +93,7 @@ int run_watched(char** command) {
   sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, &blocked);
   std::signal(SIGCHLD, SIG_DFL);
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // so that none of the job's processes leaves it unseen
   ::setenv(study::kWatcherVariable, std::to_string(::getpid()).c_str(), 1);
   for (const char* name : kLoaderVariables) {
     if (const char* const value = std::getenv(for_the_solver(name).c_str()))
@@ -109,7 +119,7 @@ int run_watched(char** command) {
                                  {tripwires ? tripwires->questions() : -1, POLLIN}}};
   bool was_told_to_end = false;
   while (!has_ended(child)) {
-    ::poll(news.data(), news.size(), -1);
+    ::poll(news.data(), news.size(), tripwires ? tripwires->patience() : -1);
     if (tripwires) tripwires->attend();
     sigset_t waiting = note_waiting_signals();
     if (tripwires) sigdelset(&waiting, Tripwires::signal());
@@ -118,9 +128,13 @@ int run_watched(char** command) {
     if (number > 0 && number != SIGCHLD) std::ignore = ::write(numbers[1], &number, sizeof number);
     was_told_to_end |= number == SIGTERM;
   }
-  ::kill(relay, SIGKILL);
+  if (::waitpid(relay, nullptr, WNOHANG) == 0) {
+    ::kill(relay, SIGKILL);
+    ::waitpid(relay, nullptr, 0);
+  }
   int status = 0;
-  for (const pid_t each : {relay, child}) checked(::waitpid(each, &status, 0));
+  checked(::waitpid(child, &status, 0));
+  if (has_children()) note_leftovers(mark);
   if (!was_told_to_end && !is_by_a_signal(status)) ::unlink(mark.c_str());
   return status;
 }

@@ -49,6 +49,9 @@ class ModelFiles {
     recorded_ = std::move(recorded);
     has_counted_runs_ = has_counted_runs;
   }
+  bool has_counted_runs() const { return has_counted_runs_; }
+  // As of the last call of packages(). Then a file that appears in one may be the user's.
+  bool is_learning() const { return check_ && guard_.is_learning(); }
   // Puts a dead end in the place of each recorded input that has gone, to show whether runs use it.
   void mark_removed(TreePlan& plan);
   // The plan's files that earlier attempts had in another version, or not at all. Such a change is

@@ -19,7 +19,12 @@ std::filesystem::path note_in(const std::filesystem::path& study_dir) {
   return study_dir / study::Entry::kLauncher / "model";
 }
 
-// It has names, each between slashes.
+std::string between_slashes(const std::set<std::string>& names) {
+  std::string text;
+  for (const std::string& name : names) text += '/' + name;
+  return text + '/';
+}
+
 std::filesystem::path unnamed_in(const std::filesystem::path& study_dir) {
   return study_dir / study::Entry::kLauncher / "unnamed";
 }
@@ -76,9 +81,18 @@ void check_noted_model(const std::filesystem::path& study_dir, const protocol::M
 
 void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names) {
   if (names.empty()) return remove_file(unnamed_in(study_dir));
-  std::string text;
-  for (const std::string& name : names) text += '/' + name;
-  replace_hint(unnamed_in(study_dir), text + '/');
+  replace_hint(unnamed_in(study_dir), between_slashes(names));
+}
+
+std::set<std::string> unnamed_at_first(const std::filesystem::path& study_dir,
+                                       std::set<std::string> now, bool has_counted_runs) {
+  const std::filesystem::path note = study_dir / study::Entry::kLauncher / "unnamed-at-first";
+  const std::optional<std::string> names = has_counted_runs ? read_file(note) : std::nullopt;
+  if (!names) replace_file(note, between_slashes(now));
+  std::erase_if(now, [&](const std::string& name) {
+    return names && names->find('/' + name + '/') == names->npos;
+  });
+  return now;
 }
 
 bool only_names_what_was_asked(const std::filesystem::path& study_dir, protocol::Model model,

@@ -25,7 +25,10 @@ void check_noted_model(const std::filesystem::path& study_dir, const protocol::M
 
 // The user is being asked to list these in runs.links. No run that has counted used them.
 void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names);
-// Whether that is all that sets the model apart from the one with these parts.
+// Those of the names that are unnamed `now` which were there before any run had counted.
+std::set<std::string> unnamed_at_first(const std::filesystem::path& study_dir,
+                                       std::set<std::string> now, bool has_counted_runs);
+// Whether what was asked for is all that sets the model apart from the one with these parts.
 bool only_names_what_was_asked(const std::filesystem::path& study_dir, protocol::Model model,
                                const nlohmann::json& parts);
 

@@ -14,6 +14,21 @@ namespace fs = std::filesystem;
 
 namespace {
 
+// Of a folder that may be any other work of the user's. Each attempt examines its entries.
+constexpr size_t kMostUnsureEntries = 2000;
+constexpr uint64_t kLargestUnsureDigest = 4 << 20;
+
+bool is_crowded(const fs::path& folder) {
+  std::error_code error;
+  size_t count = 0;
+  for (fs::recursive_directory_iterator entry(folder, error), end; entry != end;
+       entry.increment(error)) {
+    if (study::is_never_data(entry->path())) entry.disable_recursion_pending();
+    if (++count > kMostUnsureEntries) return true;
+  }
+  return bool(error);
+}
+
 // Those that begin a path in quotes, as in `HERE / "data"` or f"{HERE}/data/{name}".
 std::set<fs::path> folders_spelt_in(const std::string& code, const fs::path& place) {
   std::set<fs::path> folders;
@@ -54,6 +69,7 @@ PackageGuard::Verdict PackageGuard::check(const Found& found, bool has_counted_r
   }
   check_modules(found, has_counted_runs, packages);
   std::erase_if(packages, [&](const auto& one) { return is_same_file(one.first, home_); });
+  add_neighbours(packages);
   for (const auto& [top, package] : packages) {
     Listing data;
     std::set<fs::path> seen;
@@ -89,6 +105,35 @@ const PackageGuard::Module& PackageGuard::read_module(const fs::path& file,
       known->second.folders = folders_spelt_in(text, file.parent_path());
   }
   return known->second;
+}
+
+// A lone module may compute the name of any other folder beside it.
+void PackageGuard::add_neighbours(Packages& packages) {
+  Packages neighbours;
+  for (const auto& [top, package] : packages) {
+    if (package.is_whole) continue;
+    for (const fs::path& folder : list_folder(top)) {
+      std::error_code error;
+      const bool is_recorded = std::ranges::count(record_.packages, folder.native()) > 0;
+      if (package.folders.contains(folder) || packages.contains(folder) ||
+          crowded_.contains(folder) || study::is_never_data(folder) ||
+          !fs::is_directory(folder, error) || !may_hold_data(folder))
+        continue;
+      if (!is_recorded && (is_there(folder / "__init__.py") || is_crowded(folder))) {
+        crowded_.insert(folder);
+        continue;
+      }
+      if (!is_recorded) record_.note_as_unsure(folder);
+      neighbours[folder].was_reported = package.was_reported;
+    }
+  }
+  packages.merge(neighbours);
+}
+
+uint64_t PackageGuard::digest_in(const fs::path& top, const fs::path& file,
+                                 study::FileState state) const {
+  return state.size > kLargestUnsureDigest && record_.is_unsure(top) ? checksum(encode(state))
+                                                                     : digest_(file, state);
 }
 
 void PackageGuard::add_package_of(const fs::path& module, Package kind, Packages& packages) {
@@ -200,7 +245,7 @@ void PackageGuard::record_data(const fs::path& top, const Package& package, cons
   }
   for (const auto& [path, state] : data) {
     if (record_.is_output(path) || record_.find(path)) continue;
-    if (const uint64_t digest = digest_(path, state)) record_.add({path, digest, top});
+    if (const uint64_t digest = digest_in(top, path, state)) record_.add({path, digest, top});
   }
   for (const auto& [path, state] : data) {
     if (is_the_runs(state)) record_.learn_output(path, top);
@@ -208,11 +253,17 @@ void PackageGuard::record_data(const fs::path& top, const Package& package, cons
 }
 
 void PackageGuard::check_data(const fs::path& top, const Listing& data) {
+  const bool is_unsure = record_.is_unsure(top);
+  const auto object_if_used = [&](const fs::path& path, const char* change) {
+    if (!is_unsure || study::may_have_been_read(path)) return object(path, change);
+    verdict_.watched.push_back(study::SharedInput::unless_unread(path, {UINT64_MAX}));
+  };
   for (const auto& [path, state] : data) {
     if (const study::CodeRecord::File* const recorded = record_.find(path)) {
       if (recorded->package.empty()) continue;
-      if (recorded->digest != digest_(path, state)) object(path, "changed");
-      verdict_.watched.push_back({path, state});
+      if (recorded->digest != digest_in(top, path, state)) object_if_used(path, "changed");
+      verdict_.watched.push_back(is_unsure ? study::SharedInput::unless_unread(path, state)
+                                           : study::SharedInput{path, state});
     } else if (!record_.is_output(path)) {
       // Every run does much the same, so the first ones show which kinds of file the runs make.
       const bool is_numbered = study::is_numbered(path), is_apart = !record_.has_data_like(path);
@@ -220,8 +271,8 @@ void PackageGuard::check_data(const fs::path& top, const Listing& data) {
                               : has_looked_ && is_numbered && is_apart &&
                                     !record_.holds_only_data(path.parent_path())) {
         record_.learn_output(path, top);
-      } else if (digest_(path, state) != 0) {
-        object(path, "added");
+      } else if (digest_in(top, path, state) != 0) {
+        object_if_used(path, "added");
       }
     }
   }

@@ -33,9 +33,12 @@ class PackageGuard {
   // counted has ended, so the runs have made every kind of file that they make.
   Verdict check(const Found& found, bool has_counted_runs, bool ends_learning = false);
 
-  // These two are as of the last check or read_record().
+  // These three are as of the last check or read_record().
   bool is_learning() const { return record_.is_learning; }
   bool is_output(const std::filesystem::path& file) const { return record_.is_output(file); }
+  bool is_newer_than_record(const std::filesystem::path& file) const {
+    return record_.since_ns != 0 && study::time_of_change(file) > record_.since_ns;
+  }
   void read_record();
 
  private:
@@ -47,12 +50,15 @@ class PackageGuard {
   };
   using Packages = std::map<std::filesystem::path, Package>;
 
+  void add_neighbours(Packages& packages);
   void add_package_of(const std::filesystem::path& module, Package kind, Packages& packages);
   void check_modules(const Found& found, bool has_counted_runs, Packages& packages);
   void check_module(const std::vector<study::ImportReport>& reports, bool has_counted_runs);
   bool may_hold_data(const std::filesystem::path& folder) const;
   void list_data(const std::filesystem::path& folder, bool is_whole, bool with_modules,
                  std::set<std::filesystem::path>& seen, Listing& data) const;
+  uint64_t digest_in(const std::filesystem::path& top, const std::filesystem::path& file,
+                     study::FileState state) const;
   void record_data(const std::filesystem::path& top, const Package& package, const Listing& data);
   void check_data(const std::filesystem::path& top, const Listing& data);
   void object(const std::string& file, const char* change);
@@ -71,6 +77,7 @@ class PackageGuard {
   study::CodeRecord record_;
   std::map<std::filesystem::path, Module> modules_;
   std::map<std::filesystem::path, study::ImportReport> reports_;  // by their files
+  std::set<std::filesystem::path> crowded_;                       // beside lone modules
   bool has_looked_ = false;
   Verdict verdict_;  // of the check that is under way
 };

@@ -77,7 +77,9 @@ class Maker {
     }
     for (const auto& [path, node] : plan_.nodes()) {
       const auto is_its_name = [&](const auto& one) { return one.second == path; };
-      if (is_within(home_, path) || std::ranges::any_of(plan_.moved(), is_its_name)) continue;
+      if (is_within(home_, path) || std::ranges::any_of(plan_.moved(), is_its_name) ||
+          std::ranges::any_of(plan_.twins(), is_its_name) || place_twins(path, node))
+        continue;
       const std::string spot = plan_.spot_of(path);
       place(path, spot, node);
       if (plan_.moved().contains(path) &&
@@ -86,6 +88,17 @@ class Maker {
     }
     lead_back_from_opened_places();
     watch_folders();
+  }
+
+  bool place_twins(const std::string& path, const Node& node) {
+    for (const auto& [real, name] : plan_.twins()) {
+      if (!is_within(path, real)) continue;
+      if (path == real) tree_.uncopied.twins.push_back({from_work_dir(real), from_work_dir(name)});
+      for (const std::string& spot : {path, name + path.substr(real.size())})
+        place(path, spot, node);
+      return true;
+    }
+    return false;
   }
 
   void add(Piece piece) {

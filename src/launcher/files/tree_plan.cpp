@@ -513,13 +513,20 @@ std::optional<fs::path> TreePlan::add_word(const fs::path& word, Need need) {
   return way.entry ? std::optional(way.at) : std::nullopt;
 }
 
-void TreePlan::put_under_name(const fs::path& real, const std::string& name, bool stays) {
+void TreePlan::put_under_name(const fs::path& real, const std::string& name, bool stays,
+                              bool twin) {
   if (name.empty() || name == ".." || real == home_ / name) return;
   const std::string place = home_ / name;
   const auto known = nodes_.find(real);
   const bool is_own = known != nodes_.end() && known->second.fate != Fate::kShared;
   if (is_own && !is_within(home_, real)) named_[real] = place;
   if (named_.contains(real) && !stays) moved_[real] = place;
+  // Two copies could not be compared without trying their dead ends.
+  const auto is_its_dead_end = [&](const auto& one) {
+    return one.second.fate == Fate::kDeadEnd && is_within(one.first, real);
+  };
+  if (twin && named_.contains(real) && std::ranges::none_of(nodes_, is_its_dead_end))
+    twins_[real] = place;
   const Fate fate = named_.contains(real) ? Fate::kLink : Fate::kShared;
   std::erase_if(nodes_, [&](const auto& one) { return is_within(one.first, place); });
   nodes_[place] = {

@@ -27,6 +27,7 @@ struct TreeMemory {
   std::map<std::string, std::pair<study::FileState, Hints>> hints;
   std::map<std::string, bool> is_folder;  // of what dead ends stand for
   std::map<char, std::string> remarks;
+  std::optional<std::set<std::string>> unnamed_at_first;  // see TreePlan::unnamed()
 };
 
 // Since earlier attempts were given their files. By each one's absolute path.
@@ -84,8 +85,9 @@ class TreePlan {
   std::optional<std::filesystem::path> add_whole(const std::filesystem::path& path, Need need);
   std::optional<std::filesystem::path> add_word(const std::filesystem::path& word, Need need);
   // For what runs.links and runs.templates name outside the study file's folder. One of its two
-  // names must be a link: its own, unless it `stays`.
-  void put_under_name(const std::filesystem::path& real, const std::string& name, bool stays);
+  // names is a link: its own, unless it `stays`. But for a `twin`, that is a second copy.
+  void put_under_name(const std::filesystem::path& real, const std::string& name, bool stays,
+                      bool twin);
   void complete(const std::string& command_line);
   // A dead end for an input that earlier attempts had, or for its folder, if that has gone.
   void add_removed(std::filesystem::path path);
@@ -95,6 +97,8 @@ class TreePlan {
   // Each folder comes before its contents.
   const std::map<std::string, Node>& nodes() const { return nodes_; }
   const std::map<std::string, std::string>& moved() const { return moved_; }
+  // The real path of each, and its place in the work directory.
+  const std::map<std::string, std::string>& twins() const { return twins_; }
   // Where the tree has it, as an absolute path.
   std::string spot_of(const std::string& path) const;
   // The same, as if nothing had stayed that has a name in the work directory.
@@ -111,7 +115,8 @@ class TreePlan {
   bool is_found_by_its_code() const { return is_found_by_its_code_; }
   // Whether a dead end stands for a folder, as it did when it was first met.
   bool is_folder(const std::string& path) const;
-  // Whether the hints say that a run will try this dead end.
+  // Whether the hints say that a run will try this dead end. A run that passes over an unnamed file
+  // which the study's first runs lacked too has the same model as they, so that one is not likely.
   bool is_likely_tried(const std::filesystem::path& path) const;
   // In the study file's folder: what runs have tried though nothing names it, and all the names
   // there that are or hold dead ends of that kind.
@@ -157,7 +162,7 @@ class TreePlan {
   ResultLists& results_;
   TreeMemory& memory_;
   std::map<std::string, Node> nodes_;
-  std::map<std::string, std::string> moved_, named_;
+  std::map<std::string, std::string> moved_, named_, twins_;
   std::set<std::string> put_off_, removed_, listed_;
   std::map<std::string, Need> stems_;  // of the named files, whose namesakes go with them
   std::map<std::string, bool> outputs_;

@@ -57,7 +57,12 @@ void TreePlan::read_hints() {
 
 bool TreePlan::is_likely_tried(const fs::path& path) const {
   const fs::path folder = path.parent_path();
-  if (is_within(path, home_)) return hints_.words.contains(*path.lexically_relative(home_).begin());
+  if (is_within(path, home_)) {
+    const std::string name = *path.lexically_relative(home_).begin();
+    const auto& at_first = memory_.unnamed_at_first;
+    return hints_.words.contains(name) &&
+           (!at_first || at_first->contains(name) || is_declared(path));
+  }
   if (!hints_.finds_itself) return false;
   return std::ranges::any_of(scripts_folders_, [&](const fs::path& own) {
     return folder == own || (hints_.goes_up && folder == own.parent_path());

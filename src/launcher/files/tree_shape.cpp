@@ -1,9 +1,11 @@
 #include "launcher/files/tree_shape.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -57,6 +59,20 @@ uint64_t self_of(const struct statx& status) {
   return mixed({own, status.stx_size, status.stx_nlink, times_of(status)});
 }
 
+uint64_t marks_of(const fs::path& folder) {
+  const fs::path path = reach(folder);
+  const ssize_t size = ::llistxattr(path.c_str(), nullptr, 0);
+  if (size <= 0) return 0;
+  std::string names(size, '\0'), value(XATTR_SIZE_MAX, '\0');
+  names.resize(std::max<ssize_t>(0, ::llistxattr(path.c_str(), names.data(), names.size())));
+  uint64_t digest = checksum(bytes_of(names));
+  for (size_t at = 0; at < names.size(); at = names.find('\0', at) + 1) {
+    const ssize_t length = ::lgetxattr(path.c_str(), &names[at], value.data(), value.size());
+    digest = checksum(bytes_of(value.substr(0, std::max<ssize_t>(0, length))), digest);
+  }
+  return digest;
+}
+
 long kind_of_disk(const fs::path& path) {
   struct statfs disk {};
   return ::statfs(reach(path).c_str(), &disk) == 0 ? disk.f_type : 0;
@@ -98,11 +114,14 @@ ShapedTree::Survey ShapedTree::survey() const {
       continue;
     }
     const struct statx status = status_of(at(piece.spot));
-    found.is_intact[next] = !piece.is_own && self_of(status) == stamps_[next].self;
+    const bool is_stirred =
+        piece.type == Type::kFolder && times_of(status) != stamps_[next].contents;
+    found.is_intact[next] = !piece.is_own && self_of(status) == stamps_[next].self &&
+                            (!is_stirred || marks_of(at(piece.spot)) == stamps_[next].marks);
     found.was_used[next] = status.stx_atime.tv_sec != 0;
     if (!found.is_intact[next]) {
       if (status.stx_mode != 0) found.strays.push_back(piece.spot);
-    } else if (piece.type == Type::kFolder && times_of(status) != stamps_[next].contents) {
+    } else if (is_stirred) {
       found.changed_folders.insert(piece.spot);
       found.was_used[next] = true;
       for (const fs::path& entry : list_folder(at(piece.spot))) {
@@ -232,6 +251,7 @@ void ShapedTree::give(std::shared_ptr<const Shape> shape, bool is_for_a_job) {
       copies.push_back(next);
     } else {
       stamps_[next].self = make(piece);
+      if (piece.type == Type::kFolder) stamps_[next].marks = marks_of(at(piece.spot));
     }
   }
   make_copies(copies);

@@ -62,6 +62,7 @@ class ShapedTree {
   struct Stamp {
     uint64_t self = 0;      // it changes with the piece. Zero if that may go unseen
     uint64_t contents = 0;  // of a folder: likewise, with the names in it
+    uint64_t marks = 0;     // and with its extended attributes, such as an access list
   };
   struct Survey {
     std::vector<bool> is_intact, was_used;

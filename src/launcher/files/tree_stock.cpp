@@ -13,6 +13,8 @@
 
 #include "launcher/files/collector.h"
 #include "launcher/files/input_files.h"
+#include "launcher/files/job_tools.h"
+#include "launcher/files/occupants.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/directory/entries.h"
@@ -26,6 +28,7 @@ constexpr char kUsed[] = ".used-";
 constexpr char kDoors[] =
     "list-it-in-runs.links";  // so errors that quote a dead end give the remedy
 constexpr size_t kMadeAhead = 16;
+constexpr int kRestAfterASearch = 9;  // times as long as it took, since a machine may be crowded
 constexpr auto kSlowTree = std::chrono::milliseconds(100);
 
 std::string random_name() {
@@ -127,13 +130,17 @@ void TreeStock::give(const fs::path& top, Shape shape, size_t most_trees,
   std::unique_lock lock(mutex_);
   if (!shape_) {
     if (!make_unsynced_folder(doors_)) throw FileError("create", doors_, errno);
-    for (const fs::path& stale : spares_on_disk()) pool_.submit([stale] { remove_spare(stale); });
+    for (const fs::path& stale : spares_on_disk())
+      removers_.submit([stale] { remove_spare(stale); });
   }
   if (!shape_ || *shape_ != shape) shape_ = std::make_shared<Shape>(std::move(shape));
   const std::shared_ptr<const Shape> wanted = shape_;
   place_of_spares_ = place_when_used(top).parent_path();
   most_trees_ = most_trees;
-  has_one_.wait(lock, [&] { return !ready_.empty() || coming_ == 0; });
+  has_one_.wait(lock, [&] {
+    hand_on_the_empty();
+    return !ready_.empty() || coming_ == 0;
+  });
   std::optional<ShapedTree> tree;
   for (; !tree && !ready_.empty(); ready_.pop_front()) {
     try {
@@ -175,11 +182,48 @@ void TreeStock::add_spare(ShapedTree tree) {
   ++coming_;
 }
 
+// The caller has the lock. A daemon that a run has left, or the user's shell, would follow its tree
+// to the next run. One search serves all the trees that were returned before it began.
+void TreeStock::hand_on_the_empty() {
+  using Clock = std::chrono::steady_clock;
+  const bool is_urgent =
+      ready_.empty() && coming_ == 0 && (is_slow_ || count_trees() >= most_trees_);
+  if (returned_.empty() || (Clock::now() < next_search_ && !is_urgent)) return;
+  next_search_ = Clock::time_point::max();
+  ++coming_;
+  pool_.submit([this, trees = std::exchange(returned_, {})]() mutable {
+    const auto began = Clock::now();
+    std::set<fs::path> occupied;
+    bool is_known = true;
+    try {
+      const fs::path place = fs::canonical(reach(trees.front().top().parent_path()));
+      for (const Occupant& one : occupants_of(place))
+        occupied.insert(*one.place.lexically_relative(place).begin());
+    } catch (const std::runtime_error&) {
+      is_known = false;
+    }
+    const auto next_search = Clock::now() + kRestAfterASearch * (Clock::now() - began);
+    std::erase_if(trees, [&](const ShapedTree& tree) {
+      if (is_known && !occupied.contains(tree.top().filename())) return false;
+      ::unlink(reach_name(tree.door()).c_str());
+      remove_spare(tree.top());
+      return true;
+    });
+    const std::scoped_lock lock(mutex_);
+    for (ShapedTree& tree : trees) {
+      if (shape_) add_spare(std::move(tree));
+    }
+    next_search_ = next_search;
+    --coming_;
+    has_one_.notify_all();
+  });
+}
+
 size_t TreeStock::room() {
   const std::scoped_lock lock(mutex_);
+  hand_on_the_empty();
   if (!is_slow_) return SIZE_MAX;
-  while (ready_.size() + coming_ < kMadeAhead &&
-         lent_.size() + ready_.size() + coming_ < most_trees_)
+  while (ready_.size() + coming_ < kMadeAhead && count_trees() < most_trees_)
     add_spare(new_tree(place_of_spares_ / (kUsed + random_name())));
   return coming_ > 0 ? ready_.size() : std::max<size_t>(1, ready_.size());
 }
@@ -211,8 +255,9 @@ void TreeStock::take_out(const fs::path& top, const fs::path& inner, const fs::p
   }
   // Nothing makes the other clients of a FUSE file system forget the names that they have seen.
   struct statfs disk {};
-  const bool is_safe = !may_be_written && ::statfs(reach(top).c_str(), &disk) == 0 &&
-                       !(has_other_machines_ && disk.f_type == FUSE_SUPER_MAGIC);
+  const bool is_safe =
+      !may_be_written && ::statfs(reach(top).c_str(), &disk) == 0 &&
+      !(has_other_machines_ && (disk.f_type == FUSE_SUPER_MAGIC || may_have_leftovers(top)));
   const auto holds_home = [&](const std::string& spot) { return is_within(home, spot); };
   if (!is_safe || home.size() <= 1 || !is_real_folder(inner) ||
       std::ranges::any_of(strays, holds_home))
@@ -243,7 +288,8 @@ void TreeStock::take_out(const fs::path& top, const fs::path& inner, const fs::p
 void TreeStock::hand_on(const fs::path& top) {
   std::optional<ShapedTree> tree = release(top);
   const std::scoped_lock lock(mutex_);
-  if (tree && tree->top() != top) add_spare(std::move(*tree));
+  if (tree && tree->top() != top) returned_.push_back(std::move(*tree));
+  hand_on_the_empty();
 }
 
 void TreeStock::drop(const fs::path& top) {
@@ -252,12 +298,22 @@ void TreeStock::drop(const fs::path& top) {
   fs::remove_all(reach(top / kOpenedPlaces));
 }
 
-void TreeStock::clear() {
+// Without a shape, no task adds another.
+void TreeStock::stop_mending() {
+  std::unique_lock lock(mutex_);
+  shape_.reset();
+  lock.unlock();
   pool_.finish();
+  removers_.finish();
+}
+
+void TreeStock::clear() {
+  stop_mending();
   const std::scoped_lock lock(mutex_);
   ready_.clear();
+  returned_.clear();
+  next_search_ = {};
   coming_ = 0;
-  shape_.reset();
   is_slow_ = false;
   const std::vector<fs::path> spares = spares_on_disk();
   std::vector<std::future<void>> shares;

@@ -26,6 +26,7 @@ class TreeStock {
   // `unreleased` gives the tops of the trees whose results may yet have to be collected.
   TreeStock(const std::filesystem::path& study_dir, bool has_other_machines,
             std::function<std::vector<std::filesystem::path>()> unreleased);
+  ~TreeStock() { stop_mending(); }
 
   // Puts a tree of this shape at `top`, which must not exist, and has `use` look at it. Up to
   // `most_trees` may be made ahead.
@@ -43,7 +44,7 @@ class TreeStock {
                 const std::filesystem::path& work_dir, bool may_be_written,
                 const std::function<bool(const std::filesystem::path&)>& can_drop_log,
                 const std::function<bool(const std::filesystem::path&)>& is_unchanged);
-  // Its results have been collected.
+  // Its results have been collected. The tree is removed instead if any process is still in it.
   void hand_on(const std::filesystem::path& top);
   // The attempt will never count, so its tree stays where it is.
   void drop(const std::filesystem::path& top);
@@ -52,6 +53,9 @@ class TreeStock {
 
  private:
   void add_spare(ShapedTree tree);
+  void hand_on_the_empty();
+  size_t count_trees() const { return lent_.size() + returned_.size() + ready_.size() + coming_; }
+  void stop_mending();
   std::optional<ShapedTree> release(const std::filesystem::path& top);
   std::vector<std::filesystem::path> spares_on_disk() const;
   ShapedTree new_tree(const std::filesystem::path& top) const;
@@ -61,7 +65,9 @@ class TreeStock {
   const std::function<std::vector<std::filesystem::path>()> unreleased_;
   std::mutex mutex_;
   std::condition_variable has_one_;
-  std::map<std::filesystem::path, ShapedTree> lent_;  // by the top at which it was given
+  std::map<std::filesystem::path, ShapedTree> lent_;   // by the top at which it was given
+  std::vector<ShapedTree> returned_;                   // but some process may still be in them
+  std::chrono::steady_clock::time_point next_search_;  // for such processes
   std::deque<ShapedTree> ready_;
   size_t coming_ = 0;
   std::shared_ptr<const Shape> shape_;  // the last that was given
@@ -69,6 +75,7 @@ class TreeStock {
   size_t most_trees_ = 0;
   bool is_slow_ = false;
   ThreadPool pool_;
+  ThreadPool removers_{"old trees", 2};  // no attempt waits for these
 };
 
 }  // namespace quorra::launcher

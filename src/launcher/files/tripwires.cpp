@@ -44,6 +44,15 @@ void remove_unheld() {
   }
 }
 
+fs::path link_to_work_dir() {
+  const auto variable = [](const char* name) {
+    const char* const value = std::getenv(name);
+    return fs::path(value ? value : "");
+  };
+  return variable("QUORRA_DIR") / study::Entry::kRuns / variable("QUORRA_RUN") /
+         variable("QUORRA_ATTEMPT");
+}
+
 }  // namespace
 
 fs::path new_place_for_tripwires() {
@@ -70,9 +79,15 @@ Tripwires::Tripwires(fs::path work_dir, uint32_t claim) : work_dir_(std::move(wo
   if (dead_ends_.empty() || dead_ends_.front().tripwire.empty()) return;
   // If a folder cannot be watched, none is laid, and finish trusts only times of access.
   for (const study::DeadEnd& dead_end : dead_ends_) {
-    if (dead_end.kind >= study::DeadEnd::Kind::kFolder && !inputs.shows_use &&
-        (inputs.is_local || dead_end.original != study::kWalkedFromOutside))
+    const bool is_folder = dead_end.kind == study::DeadEnd::Kind::kFolder;
+    if (dead_end.original != study::kWalkedFromOutside) {
+      if (is_folder || (dead_end.kind == study::DeadEnd::Kind::kEdited && !inputs.shows_use))
+        watch(dead_end);
+    } else if (is_folder && inputs.shows_use) {
+      visitors_.emplace(link_to_work_dir(), work_dir_ / dead_end.path);
+    } else if (is_folder && inputs.is_local) {
       watch(dead_end);
+    }
   }
   lay(dead_ends_.front().place_of_tripwires());
 }
@@ -108,7 +123,8 @@ void Tripwires::watch(const study::DeadEnd& dead_end) {
   }
 }
 
-void Tripwires::mark(const study::DeadEnd& dead_end) {
+void Tripwires::hear_of(const study::DeadEnd& dead_end) {
+  if (visitors_ && visitors_->are_about()) return;
   has_news_ = true;
   dead_end.mark_as_tried(work_dir_);
 }
@@ -132,11 +148,16 @@ void Tripwires::lay(const fs::path& place) {
   if (!held_) throw UserError(fmt::format("{} does not record the use of links", kMemory));
 }
 
+int Tripwires::patience() const {
+  return visitors_ ? std::chrono::milliseconds(Visitors::kBetweenLooks).count() : -1;
+}
+
 // A question is taken first, so that its answer covers every event from before it was asked.
 void Tripwires::attend() {
   const Descriptor asker(::accept4(questions(), nullptr, nullptr, SOCK_CLOEXEC));
   record_listings();
   if (asker) ::send(asker.get(), &has_news_, 1, MSG_NOSIGNAL);
+  if (visitors_ && !asker) visitors_->look();
 }
 
 void Tripwires::record_listings() {
@@ -145,7 +166,9 @@ void Tripwires::record_listings() {
   sigaddset(&own, signal());
   const timespec at_once = {};
   for (siginfo_t info; ::sigtimedwait(&own, &info, &at_once) > 0;) {
-    if (by_descriptor_.contains(info.si_fd)) mark(*by_descriptor_.at(info.si_fd).second);
+    if (!by_descriptor_.contains(info.si_fd)) continue;
+    if (visitors_ && visitors_->are_about()) ::fcntl(info.si_fd, F_NOTIFY, DN_ACCESS);  // again
+    hear_of(*by_descriptor_.at(info.si_fd).second);
   }
   alignas(inotify_event) std::array<char, 4096> events;
   for (ssize_t size = 0; (size = ::read(listings(), events.data(), events.size())) > 0;) {
@@ -153,10 +176,10 @@ void Tripwires::record_listings() {
       const auto* event = reinterpret_cast<const inotify_event*>(&events[at]);
       if (event->mask & IN_Q_OVERFLOW) {
         for (const auto& [watch, dead_end] : by_watch_) {
-          if (dead_end->original != study::kWalkedFromOutside) mark(*dead_end);
+          if (dead_end->original != study::kWalkedFromOutside) hear_of(*dead_end);
         }
       } else if (event->len == 0 && (event->mask & (IN_ACCESS | IN_OPEN))) {
-        mark(*by_watch_.at(event->wd));
+        hear_of(*by_watch_.at(event->wd));
       }
       at += sizeof(inotify_event) + event->len;
     }

@@ -2,7 +2,9 @@
 
 #include <csignal>
 #include <map>
+#include <optional>
 
+#include "launcher/files/occupants.h"
 #include "platform/os/descriptor.h"
 #include "study/directory/shared_inputs.h"
 
@@ -32,12 +34,14 @@ class Tripwires {
   // When that is pending, or either of these can be read, call attend(). They may be negative.
   int listings() const { return listings_.get(); }
   int questions() const { return questions_.get(); }
+  // Call it also after this many milliseconds, unless that is negative.
+  int patience() const;
   void attend();
 
  private:
   void record_listings();
   void watch(const study::DeadEnd& dead_end);
-  void mark(const study::DeadEnd& dead_end);
+  void hear_of(const study::DeadEnd& dead_end);
   void lay(const std::filesystem::path& place);
 
   std::filesystem::path work_dir_;
@@ -45,6 +49,7 @@ class Tripwires {
   Descriptor held_;
   Descriptor listings_;
   Descriptor questions_;
+  std::optional<Visitors> visitors_;  // only if times of access will show their walks
   bool has_news_ = false;
   std::map<int, const study::DeadEnd*> by_watch_;                              // of inotify
   std::map<int, std::pair<Descriptor, const study::DeadEnd*>> by_descriptor_;  // of dnotify

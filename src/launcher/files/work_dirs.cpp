@@ -126,14 +126,14 @@ bool has_own_code(const TreePlan& plan) {
          });
 }
 
-[[noreturn]] void refuse_unlike(const std::string& input) {
-  throw UserError(fmt::format(
+std::string question_about(const std::string& input) {
+  return fmt::format(
       "a later job of a run did not leave {} as the run's earlier jobs had left it. So it did not "
       "count.\n  Each job gets fresh inputs, and only you can tell whether that is right. Put one "
       "of these lines under [runs]:\n    continued_inputs = \"kept\"   # later jobs get the files "
       "as earlier jobs left them, as by hand\n    continued_inputs = \"fresh\"  # every job "
       "prepares all its inputs from the originals\n  Then give the same command again",
-      input));
+      input);
 }
 
 bool can_be_run_here(const fs::path& program) {
@@ -253,7 +253,7 @@ std::optional<LastJob> WorkDirs::job_to_continue(JobId id, const std::string& mo
   if (end && (end->unlike.empty() || !has_saved)) return LastJob{work_dir(last), *end, has_saved};
   restarts_->refuse(id.run);
   if (end && study_.runs.continued_inputs == study::ContinuedInputs::kChecked)
-    refuse_unlike(unlike_ = end->unlike);
+    throw UserError(question_ = question_about(end->unlike));
   return std::nullopt;
 }
 
@@ -261,14 +261,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   make_unsynced_folder(work_dir(id).parent_path());  // so that no other waits for it
   std::unique_lock turn(preparing_);
   const auto began = LauncherClock::now();
-  if (!keeps_changing_.empty()) {
-    throw UserError(fmt::format(
-        "{} is written while the runs use it, so none of those counts.\n  If each run needs its "
-        "own, "
-        "name it by a relative path. If they are meant to share it, name it as {{home}}/...",
-        keeps_changing_));
-  }
-  if (!unlike_.empty()) refuse_unlike(unlike_);
+  if (!question_.empty()) throw UserError(question_);
   study::Placeholders values = placeholders_for(id);
   if (study_.design.has_built_in("slot")) values["slot"] = std::to_string(slot);
   const fs::path home = fs::canonical(reach(study_.home)), top = make_room(id);
@@ -304,6 +297,9 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   const Changes changes = files_.changes_in(plan);
   refuse_if_tried(changes);
   refuse_if_unnamed(plan);
+  if (!memory_.unnamed_at_first)
+    memory_.unnamed_at_first =
+        unnamed_at_first(study_dir_, plan.unnamed(), files_.has_counted_runs());
   const bool needs_tripwires =
       !shows_use || !upsets_.empty() || restarts_ || has_unnamed_data(plan);
   const ShortNames short_names(plan, top);
@@ -343,6 +339,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   if (plan.hints().words.contains("git")) give_own_repositories(plan, site);
   files_.confirm();
   std::ranges::copy(files_.packages(), std::back_inserter(tree.uncopied.shared));
+  tree.uncopied.is_among_the_first = files_.is_learning() && !upsets_.contains(id.run);
   if (files_.changes_in(plan) != changes)
     throw StartRefused("the user's files changed while they were being copied", false);
   if (std::string& program = spec.command.front(); program == "quorra") {
@@ -458,10 +455,12 @@ std::optional<std::string> WorkDirs::changed_input(JobId id) try {
                           : std::nullopt;
   if (unlike) {
     restarts_->refuse(id.run);
-    if (study_.runs.continued_inputs == study::ContinuedInputs::kChecked) unlike_ = *unlike;
+    if (study_.runs.continued_inputs == study::ContinuedInputs::kChecked)
+      question_ = question_about(*unlike);
     return fmt::format("it did not leave {} as its run's earlier jobs had", *unlike);
   }
   if (!fault) return std::nullopt;
+  if (!fault->question.empty()) question_ = fault->question;
   memory_.missed.insert(fault->missed.begin(), fault->missed.end());
   for (const std::string& place : fault->missed) {
     if (first_to_miss_[id.run].emplace(place, id.attempt).first->second != id.attempt)
@@ -470,7 +469,10 @@ std::optional<std::string> WorkDirs::changed_input(JobId id) try {
   if (restarts_) restarts_->refuse(id.run);
   if ((fault->is_unsure || !fault->written.empty()) && ++upsets_[id.run] > kMostUpsets) {
     if (fault->is_unsure) return std::nullopt;  // so it is taken for the run's own fault
-    keeps_changing_ = fault->written;
+    question_ = fmt::format(
+        "{} is written while the runs use it, so none of those counts.\n  If each run needs its "
+        "own, name it by a relative path. If they are meant to share it, name it as {{home}}/...",
+        fault->written);
   }
   return fault->reason;
 } catch (const std::runtime_error&) {

@@ -80,8 +80,7 @@ class WorkDirs : public Workspace {
   // How often a run's attempts were refused for what was, or may have been, another's doing.
   std::map<RunId, int> upsets_;
   std::set<RunId> killed_unread_;  // with its watcher, on another machine than this
-  std::string keeps_changing_;     // an original that the runs share
-  std::string unlike_;             // an input that a later job did not leave as earlier ones had
+  std::string question_;           // no attempt can count until the user has acted on it
   RoomForCopies room_;
   std::optional<bool> shows_use_;  // whether the times of dead ends will do, without tripwires
   std::optional<RestartDirs> restarts_;

@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <regex>
 #include <set>
 
 #include "platform/os/files.h"
@@ -48,6 +50,11 @@ std::optional<int64_t> beginning_of(const fs::path& work_dir) {
   const auto linked_ns = time_of(work_dir, STATX_CTIME, AT_SYMLINK_NOFOLLOW);
   if (!linked_ns) return std::nullopt;
   return std::min(*linked_ns, time_of(work_dir, STATX_BTIME).value_or(INT64_MAX));
+}
+
+std::array<fs::path, 2> workspaces_in(const fs::path& study_dir) {
+  return {fs::weakly_canonical(reach(study_dir / Entry::kRuns)) / "",
+          fs::weakly_canonical(reach(study_dir / Entry::kLauncher)) / ""};
 }
 
 // The user's file that a module came from, which may be a zip archive. Nothing if it is the
@@ -96,8 +103,7 @@ std::optional<fs::path> changed_module(const CodeRecord& record, const fs::path&
   std::set<fs::path> watched;  // whose sizes and times check_inputs_were_own() compares
   for (const SharedInput& input : uncopied_inputs_of(work_dir, claim).shared)
     watched.insert(input.original);
-  const std::array workspaces = {fs::weakly_canonical(reach(study_dir / Entry::kRuns)) / "",
-                                 fs::weakly_canonical(reach(study_dir / Entry::kLauncher)) / ""};
+  const std::array workspaces = workspaces_in(study_dir);
   std::optional<fs::path> changed;
   for (const std::string& module : modules) {
     const auto file = source_of(module, workspaces, began_ns);
@@ -111,6 +117,17 @@ std::optional<fs::path> changed_module(const CodeRecord& record, const fs::path&
   return changed;
 }
 
+// With whether each is in an unsure package.
+std::map<fs::path, bool> folders_of_data(const CodeRecord& record) {
+  std::map<fs::path, bool> folders;
+  for (const CodeRecord::File& file : record.files) {
+    const fs::path folder = fs::path(file.path).parent_path();
+    if (!file.package.empty() && !folders.contains(folder))
+      folders[folder] = record.is_unsure(file.package);
+  }
+  return folders;
+}
+
 // A file that has appeared beside a package's data, where a wildcard may have taken it.
 // The launcher has judged any of another suffix that is older than the attempt.
 std::optional<fs::path> added_data(const CodeRecord& record, const fs::path& work_dir) {
@@ -119,18 +136,59 @@ std::optional<fs::path> added_data(const CodeRecord& record, const fs::path& wor
            time_of_change(path) >= beginning_of(work_dir).value_or(INT64_MAX) &&
            record.holds_only_data(path.parent_path());
   };
-  std::set<fs::path> folders;
-  for (const CodeRecord::File& file : record.files) {
-    if (!file.package.empty()) folders.insert(fs::path(file.path).parent_path());
-  }
-  for (const fs::path& folder : folders) {
+  for (const auto& [folder, is_unsure] : folders_of_data(record)) {
     std::error_code error;  // as in a container that lacks the folder
     for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
       const fs::path& path = entry.path();
       if (!record.find(path) && !is_never_data(path) && !record.is_output(path) &&
           !(record.is_learning && is_numbered(path)) && entry.is_regular_file(error) &&
-          (record.has_data_like(path) || is_amid_data(path)))
+          (record.has_data_like(path) || is_amid_data(path)) &&
+          (!is_unsure || may_have_been_read(path)))
         return path;
+    }
+  }
+  return std::nullopt;
+}
+
+// Nothing says who wrote a file. So one that appears in a package during a first attempt may be
+// the user's, which the attempt has missed and later ones would read. Only a file that has the
+// run's own number is surely a result, and so are the others of its series.
+std::optional<fs::path> appeared_meanwhile(const CodeRecord& record, const fs::path& study_dir,
+                                           const fs::path& work_dir,
+                                           const std::vector<std::string>& modules) {
+  const int64_t began_ns = beginning_of(work_dir).value_or(INT64_MAX);
+  const std::regex own_number("(.*\\D)?0*" + work_dir.parent_path().filename().native() +
+                              "(\\D.*)?");
+  const auto is_own = [&](const fs::path& path) {
+    return std::regex_match(path.stem().native(), own_number);
+  };
+  const auto is_a_package = [](const fs::path& folder) { return is_there(folder / "__init__.py"); };
+  std::map<fs::path, bool> folders = folders_of_data(record);
+  for (const fs::path folder : record.packages) {
+    if (folder.filename() != ".") folders.emplace(folder, record.is_unsure(folder));
+  }
+  const std::array workspaces = workspaces_in(study_dir);
+  for (const fs::path module : modules) {
+    if (!folders.contains(module.parent_path()) && is_a_package(module.parent_path()) &&
+        source_of(module, workspaces, began_ns))
+      folders.emplace(module.parent_path(), false);
+  }
+  for (const auto& [folder, is_unsure] : folders) {
+    std::vector<fs::path> written;
+    std::set<std::string> own_series;
+    std::error_code error;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+      const fs::path& path = entry.path();
+      if (is_unsure || is_never_data(path) || path.extension() == ".py" || record.find(path) ||
+          folders.contains(path) || time_of_change(path) < began_ns)
+        continue;
+      if (is_own(path)) own_series.insert(series_of(path));
+      if (!entry.is_directory(error) ||
+          (is_a_package(folder) && std::ranges::none_of(list_folder(path), is_own)))
+        written.push_back(path);
+    }
+    for (const fs::path& path : written) {
+      if (!own_series.contains(series_of(path))) return path;
     }
   }
   return std::nullopt;
@@ -164,6 +222,10 @@ void CodeRecord::write(const fs::path& study_dir) const {
 const CodeRecord::File* CodeRecord::find(const std::string& path) const {
   const auto found = std::ranges::lower_bound(files, path, {}, &File::path);
   return found != files.end() && found->path == path ? &*found : nullptr;
+}
+
+bool CodeRecord::is_unsure(const fs::path& package) const {
+  return std::ranges::count(packages, (package / ".").native()) > 0;
 }
 
 void CodeRecord::add(File file) {
@@ -243,6 +305,8 @@ void check_code_was_recorded(const fs::path& study_dir, const fs::path& work_dir
   if (!record) return;
   std::optional<fs::path> changed = changed_module(*record, study_dir, work_dir, claim, modules);
   if (!changed && is_first_rank) changed = added_data(*record, work_dir);
+  if (!changed && is_first_rank && uncopied_inputs_of(work_dir, claim).is_among_the_first)
+    changed = appeared_meanwhile(*record, study_dir, work_dir, modules);
   if (changed) throw UserError(note_changed_code(work_dir, *changed));
 }
 

@@ -25,7 +25,7 @@ struct CodeRecord {
   int64_t since_ns = 0;     // when it was begun, or the user last gave --same-model
   bool is_learning = true;  // the first job has yet to end, so a new file is probably a run's
   std::vector<File> files;  // in the order of their paths
-  std::vector<std::string> packages;  // whose data has been recorded
+  std::vector<std::string> packages;  // whose data has been recorded; and see is_unsure()
   std::vector<std::string> outputs;   // the kinds of file that the runs make there
   QUORRA_FIELDS(since_ns, is_learning, files, packages, outputs)
   bool operator==(const CodeRecord&) const = default;
@@ -35,6 +35,11 @@ struct CodeRecord {
   // Writes one that begins now, and keeps only the outputs of any earlier one.
   static CodeRecord begin(const std::filesystem::path& study_dir);
   void write(const std::filesystem::path& study_dir) const;
+
+  // Of a folder beside a lone module, which may compute its name. A change there is one of the
+  // model only if the file is then read.
+  bool is_unsure(const std::filesystem::path& package) const;
+  void note_as_unsure(const std::filesystem::path& package) { packages.push_back(package / "."); }
 
   const File* find(const std::string& path) const;
   void add(File file);
