@@ -40,9 +40,17 @@ std::vector<uint32_t> KeptCells::in(const Slab& slab) const {
     for (const uint64_t gauge : gauges) cells.push_back(start + gauge - first);
     start += pitch;
   }
+  if (gauges.empty()) return cells;
   std::ranges::sort(cells);
   cells.erase(std::unique(cells.begin(), cells.end()), cells.end());
   return cells;
+}
+
+size_t KeptCells::most_in(const Slab& slab) const {
+  const uint64_t first = slab.first_cell, end = first + slab.cells;
+  const uint64_t gauges =
+      std::ranges::lower_bound(gauges_, end) - std::ranges::lower_bound(gauges_, first);
+  return std::min<uint64_t>(slab.cells, (end + period_ - 1) / period_ - first / period_ + gauges);
 }
 
 }  // namespace quorra::estimator

@@ -23,6 +23,9 @@ class KeptCells {
   // Ascending, and counted from the slab's first cell.
   std::vector<uint32_t> in(const Slab& slab) const;
 
+  // The most that those can be at any step, for a slab of one layer. It takes no time.
+  size_t most_in(const Slab& slab) const;
+
   // Whether chance picked it. Gauges are chosen on purpose, so they cannot speak for a field.
   bool is_sampled(uint64_t cell, uint32_t step) const;
   uint64_t period() const { return period_; }

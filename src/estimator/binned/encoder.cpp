@@ -107,6 +107,7 @@ class Encoder final : public PartEncoder {
     const bool follows = slab.step % kChainSteps != 0 && slab.step == last_step_ + 1;
     last_step_ = slab.step;
     ++calls_;
+    if (present.empty()) return;
     const std::vector<uint32_t> kept = kept_.in(slab);
 
     Row row;

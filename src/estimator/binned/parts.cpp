@@ -69,7 +69,7 @@ class Codec final : public PartCodec {
       return cells == 0 ? 0 : kMostForTwoNumbers + most_strip_bytes(cells, 0, precision_);
     };
     return slab.cells / kStripCells * most(kStripCells) + most(slab.cells % kStripCells) +
-           kept_.in(slab).size() * sizeof(Real);
+           kept_.most_in(slab) * sizeof(Real);
   }
 
   void check(const Slab& slab, ByteView part) const override {

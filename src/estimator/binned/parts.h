@@ -64,7 +64,7 @@ class PartCodec {
 
   // This object must outlive the result.
   virtual std::unique_ptr<PartEncoder> encoder(bool has_later_steps) const = 0;
-  // Whatever the values. check() refuses a longer one.
+  // Whatever the values and the step. check() refuses a longer one.
   virtual size_t most_bytes(const Slab& slab) const = 0;
   // Throws CorruptData unless summaries.h can safely use this part, after any parts for the steps
   // before that have passed too. It reads no byte beyond the part.

@@ -42,15 +42,11 @@ void PartFormats::check(wire::Encoding encoding, ShardId shard, SlabIndex slab,
   if (part.size() != shape.cells * width) throw CorruptData("values that do not fit their shard");
 }
 
-// A study may have millions of steps, so they are not tried one by one. Steps differ only in their
-// sampled series: one more may fall within each end of the shard, and none need fall on a gauge.
 uint64_t PartFormats::most_code_bytes(uint32_t field, ShardId shard) const {
   const study::Field& kept = layout_.fields[field];
   const estimator::Slab first = layout_.slab(shard, kept.first_slab);
   if (!codec(field) || first.cells == 0) return 0;
-  const size_t gauges = std::ranges::lower_bound(kept.gauges, first.first_cell + first.cells) -
-                        std::ranges::lower_bound(kept.gauges, first.first_cell);
-  return codec(field)->most_bytes(first) + (2 + gauges) * estimator::value_bytes(kept.precision);
+  return codec(field)->most_bytes(first);
 }
 
 uint64_t PartFormats::most_code_bytes(study::ShardRange range) const {
