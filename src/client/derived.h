@@ -18,14 +18,17 @@ class Derived {
   // Takes the source's sends in order. `leading` is the field whose peak matters, which is `values`
   // but for kAtPeak. Both include ghost cells, whose results mean nothing. Throws UserError for a
   // time that could not be told from never.
-  void add(When when, study::CellValues values, study::CellValues leading);
+  // `outside`, if given, is one more cell's value in both.
+  void add(When when, study::CellValues values, study::CellValues leading,
+           std::optional<double> outside = {});
 
   // After the last add(). Never is infinity.
   std::vector<double> take_result();
 
  private:
   template <class Value, class Leading>
-  void add(When when, double now, const Value* values, const Leading* leading);
+  void add(When when, double now, size_t first, std::span<const Value> values,
+           const Leading* leading);
   double time_of(When when) const;
 
   const study::Field& field_;

@@ -89,12 +89,13 @@ class Shuffle {
     return all_fit ? std::nullopt : find_bad<To>(values);
   }
 
-  // For values that go no further. Returns one that is not finite, if any is.
+  // For values that go no further, with or without that of the cells outside. Returns one that is
+  // not finite, if any is.
   template <class From>
-  std::optional<BadValue> check(const From* values) const {
+  std::optional<BadValue> check(std::span<const From> values) const {
     const DefaultArithmetic arithmetic;
-    return all_finite(values, value_count_ + has_outside()) ? std::nullopt
-                                                            : find_bad<double>(values);
+    if (all_finite(values.data(), values.size())) return std::nullopt;
+    return find_bad<double>(values.data(), values.size() > value_count_);
   }
 
   // Ghost cells are left out, since a solver need not set them.
@@ -143,7 +144,7 @@ class Shuffle {
   }
 
   template <class To, class From>
-  std::optional<BadValue> find_bad(const From* values) const {
+  std::optional<BadValue> find_bad(const From* values, bool may_have_outside = true) const {
     for (const auto& [index, sender, piece] : stretches_) {
       for (uint32_t i = 0; i < piece.count; ++i) {
         if (fits<To>(values[index + i])) continue;
@@ -151,7 +152,8 @@ class Shuffle {
                         values[index + i]};
       }
     }
-    if (has_outside() && !fits<To>(values[value_count_])) return BadValue{{}, values[value_count_]};
+    if (may_have_outside && has_outside() && !fits<To>(values[value_count_]))
+      return BadValue{{}, values[value_count_]};
     return std::nullopt;
   }
 

@@ -20,6 +20,7 @@ namespace quorra::client {
 //
 // If the run leaves out some of a place's cells, all values on that place end with one more, on
 // every rank. It stands for each cell outside the footprint, and is worked on like any other.
+// A send may lack it only if adds_outside().
 class Workings {
  public:
   // These are collective too, but for `directory`.
@@ -44,6 +45,8 @@ class Workings {
   // As they were when the run first needed them.
   const TimesOfSources& times();
 
+  // Whether this source's sends need not be copied just to end with the value outside a footprint.
+  bool adds_outside(uint32_t source) const;
   // Whether a map could depend on a send of this source between its last and `time`.
   bool needs_sends_before(uint32_t source, double time) const;
   // Layout::kept_as(), without the search.

@@ -246,3 +246,28 @@ def test_the_guides_example_works(make_cluster: MakeCluster) -> None:
     maps = quorra.open(cluster.dir)
     np.testing.assert_array_equal(maps.depth_max.values.ravel(), expected.max(0).ravel())
     np.testing.assert_array_equal(maps.depth_min.values.ravel(), expected.min(0).ravel())
+
+
+@pytest.mark.parametrize("by_time", [False, True])
+def test_a_field_that_is_only_derived_from_has_its_value_outside_too(
+    make_cluster: MakeCluster, by_time: bool
+) -> None:
+    kinds: dict[str, dict[str, Any]] = {
+        "peak": {},
+        "time_of_peak": {},
+        "arrival_time": {"above": 2},
+        "time_above": {"above": 2},
+    }
+    fields = {kind: {"from": "depth", "derive": kind} | keys for kind, keys in kinds.items()}
+    fields["depth"] = {"outside": 7, "keep": False}
+    cluster = make_cluster(SMALL | {"steps": 3, "time": {"step": 10}, "fields": fields}).up()
+    with quorra.attach([4, -1, 1], dir=cluster.dir, run=0) as run:
+        for step, values in enumerate([[1, np.nan, 0], [3, np.nan, 0], [5, np.nan, 1]]):
+            run.send_at("depth", 10 * step, values) if by_time else run.send("depth", step, values)
+    maps = quorra.open(cluster.dir)
+    assert {kind: maps[f"{kind}_max"].values.ravel()[[0, 1, 4, 5]].tolist() for kind in kinds} == {
+        "peak": [7, 1, 5, 7],
+        "time_of_peak": [0, 20, 20, 0],
+        "arrival_time": [0, np.inf, 10, 0],
+        "time_above": [20, 0, 15, 20],
+    }
