@@ -209,7 +209,7 @@ cluster::HostPlan Node::host_plan() const {
   return host_plan_;
 }
 
-void Node::run(OsLoop& loop, Task before_stop) {
+void Node::run(OsLoop& loop, Task before_stop, const Task& on_stopped) {
   try {
     exchange_with_roster();  // so that no node is seen at work before its address is known
   } catch (const UserError&) {
@@ -224,6 +224,7 @@ void Node::run(OsLoop& loop, Task before_stop) {
     loop.after(kLastMoment, [&loop] { loop.stop(); });
   }));
   loop.run();
+  if (on_stopped) on_stopped();
   loop.finish_work();
 }
 

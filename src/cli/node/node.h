@@ -51,8 +51,9 @@ class Node {
   cluster::HostPlan host_plan() const;  // for a coordinator
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
-  // calls `before_stop`, if there is one, and runs for a moment longer.
-  void run(OsLoop& loop, Task before_stop = {});
+  // calls `before_stop`, if there is one, and runs for a moment longer. It calls `on_stopped`
+  // before it waits for the work that is under way.
+  void run(OsLoop& loop, Task before_stop = {}, const Task& on_stopped = {});
 
  private:
   static uint16_t port_of(const std::string& address);

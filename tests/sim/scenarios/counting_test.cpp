@@ -38,6 +38,17 @@ TEST_F(SlowCounts, SeveralShardsAreCountedAtOnce) {
   for (const auto& rank : study.status().ranks) EXPECT_EQ(rank.stats.checkpoints, 2);
 }
 
+TEST_F(SlowCounts, AStopGivesThemUpAndLeavesNoDraft) {
+  slow_down(100s);
+  study.complete_runs(0, 56);
+  for (RankMachine& rank : study.ranks) rank.interrupt();
+  study.world.run_for(150s);
+  for (const RankMachine& rank : study.ranks) {
+    for (const auto& [name, contents] : rank.disk().image())
+      EXPECT_FALSE(name.ends_with(".checkpoint")) << name;
+  }
+}
+
 TEST_F(SlowCounts, LogsAreCountedOnceTheStudyIsIdleUnlessTheyAreShort) {
   const auto checkpoints = [&] { return study.status().ranks[0].stats.checkpoints; };
   study.complete_runs(0, 10);
