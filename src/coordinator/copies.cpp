@@ -33,7 +33,7 @@ std::vector<ShardId> Copies::troubled(uint32_t replicas) const {
 
 bool Copies::kept_after(Epoch epoch, ShardId shard) const {
   const auto is_kept = [&](RunId run) {
-    return !ranks_.keepers(ledger_.counted_token(run), shard).empty();
+    return ranks_.has_keeper(ledger_.counted_token(run), shard);
   };
   return std::ranges::all_of(ledger_.runs_between(epoch, ledger_.epoch()), is_kept);
 }
@@ -45,7 +45,7 @@ bool Copies::sufficient(const RankView& rank, ShardId shard) const {
 
 bool Copies::rebuildable(ShardId shard) const {
   for (const RankName& holder : ledger_.holders(shard)) {
-    if (stored(ranks_.at(holder), shard) == ledger_.epoch()) return true;
+    if (sufficient(ranks_.at(holder), shard)) return true;
   }
   std::optional<Epoch> furthest;
   for (const auto& [name, rank] : ranks_) furthest = std::max(furthest, stored(rank, shard));

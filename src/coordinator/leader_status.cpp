@@ -106,7 +106,7 @@ std::string Leader::waiting_for() const {
         describe_ranks(ledger, ranks));
   }
   if (epochs_.recovery().loading() && !attempts_.sealed().empty())
-    return "the ranks to load their shards, before more runs are acknowledged";
+    return "the ranks to load their shards. Runs may be acknowledged more slowly until then";
   if (epochs_.handoffs_full()) {
     return "late shards to catch up, since no rank has room for more handoffs. server.handoff_disk "
            "says how much each may keep";

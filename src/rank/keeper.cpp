@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/wire/handoff_limit.h"
+
 namespace quorra::rank {
 namespace {
 
-// Every report lists them all.
-constexpr size_t kMostHandoffs = 4096;
 // A sender opens a new link whenever its order changes, and should not have to begin again.
 constexpr Duration kAwaitSenderFor = 1s;
 constexpr Duration kBetweenScrubs = 1s;
@@ -229,7 +229,7 @@ uint64_t Keeper::most_bytes(ShardId shard, uint64_t code_bytes) const {
 bool Keeper::has_disk_for(uint64_t bytes) const {
   return file_bytes_ + arriving_bytes_ + bytes <= context_.space.handoff_budget() &&
          context_.space.can_spare(double(arriving_bytes_ + bytes + room_for_copies_)) &&
-         kept_.size() + arrivals_.size() < kMostHandoffs;
+         kept_.size() + arrivals_.size() < protocol::kMostHandoffs;
 }
 
 // Each handoff is given room for all its values at once, so that none waits for another.
