@@ -46,6 +46,11 @@ study was stalled for up to 2.2 s. Scenarios repeat five kinds of outage against
 source's first bytes count as progress. Each new leader forgot that the source had been changed, changed it again, and
 so reset the timer. `CopyTimer` now carries that fact too.
 
+**A leader that keeps pausing.** On an overloaded machine, a dead run's notice once took 65 s, where 35 are promised. No log of that was kept, but the simulation shows two ways to it.
+A tick that was a second late counted as an outage, and so began the 5 s of order again. With a pause of 1.1 s every 5 s, a dead run was never fenced. A pause that is too short for solvers to hang up now
+only stops the clocks. And a [recovery](shedding-storm.md#a-recovery) counted as an outage for as long as the ranks loaded, because no run could be committed. [Now runs can be](handoffs-in-a-recovery.md), so the timers go on.
+The pauses themselves still do not count, since live solvers on that machine may have been paused too.
+
 **Not carried.** A new leader must find slow ranks again, which takes about 4 s. A new launcher gives the jobs that it adopts their whole time to attach.
 
 ## The rules in full

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main.cpp$")
 add_library(quorra_sim STATIC ${sources})
-target_link_libraries(quorra_sim PUBLIC quorra_simulated quorra_client_transport quorra_coordinator quorra_rank
+target_link_libraries(quorra_sim PUBLIC quorra_simulated quorra_client quorra_coordinator quorra_rank
                       spdlog::spdlog)
 
 add_executable(quorra-sim main.cpp)
@@ -30,4 +30,5 @@ add_test(NAME sim.weighted_moments COMMAND quorra-sim --keep-values --moments --
 add_test(NAME sim.binned COMMAND quorra-sim --binned --count 200)
 add_test(NAME sim.binned_beside_kept COMMAND quorra-sim --binned --keep-values --seed 201 --count 100)
 add_test(NAME sim.binned_moments COMMAND quorra-sim --binned --moments --seed 301 --count 50)
+add_test(NAME sim.footprints COMMAND quorra-sim --footprints --seed 351 --count 50)
 add_test(NAME sim.replay COMMAND quorra-sim --count 50 --twice)

@@ -39,7 +39,14 @@ uint64_t Shape::staging_bytes() const {
   return staged_runs * layout().run_bytes({0, (shards + ranks - 1) / ranks});
 }
 
+// A footprint misses half of the shards, and has stretches of five cells in the others.
+bool Shape::attaches(Token token, uint64_t cell) const {
+  const auto is_in = [token](uint64_t place) { return checksum(encode(place), token) % 2 == 0; };
+  return !outside || (is_in(~(cell / shard_cells)) && is_in(cell / 5));
+}
+
 double Shape::value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) const {
+  if (!attaches(token, cell)) return *outside;
   const auto draw = [&](uint64_t place) {
     const uint64_t key[] = {token, slab, place};
     return checksum(std::as_bytes(std::span(key))) >> 44;

@@ -46,6 +46,7 @@ struct Shape {
   estimator::ErrorInUnits error_in_units{2};
   bool smooth = false;  // a value differs little from that of the step before
   bool uneven = false;  // only one run in five is wet in more than the first cells of a shard
+  std::optional<double> outside;  // if runs have footprints, the value of every other cell
   uint32_t runs_worth_a_state = 2;
   uint64_t unindexed_bytes = UINT64_MAX;  // see RankConfig
   uint32_t scenarios = 1;
@@ -75,6 +76,7 @@ struct Shape {
   uint64_t staging_bytes() const;
   // What the attempt sends. No two attempts send the same, even at one run.
   double value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) const;
+  bool attaches(Token token, uint64_t cell) const;
   bool limits_descriptors() const {
     return rank_descriptors != SIZE_MAX || coordinator_descriptors != SIZE_MAX;
   }

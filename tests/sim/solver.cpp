@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "client/footprint.h"
+
 namespace quorra::simulated {
 namespace {
 
@@ -12,11 +14,34 @@ Buffer values_of(const Cluster& cluster, RunId run, Token token, SlabIndex slab,
   Encoder encoder(bytes);
   const study::Place& place = layout.place_of(layout.field_of(slab));
   for (uint64_t cell = place.first_cell(block.first); cell < place.first_cell(block.end); ++cell) {
+    if (!cluster.shape.attaches(token, cell)) continue;
     const double value = cluster.shape.value_of(run, token, slab, cell);
     layout.value_bytes_of(slab) == sizeof(float) ? encoder.put(static_cast<float>(value))
                                                  : encoder.put(value);
   }
   return Buffer::copy_of(bytes);
+}
+
+// What libquorra gives to the sender of this block.
+client::SlabValues slab_of(const Cluster& cluster, RunId run, Token token, SlabIndex slab,
+                           study::ShardRange block, client::SlabCoder& coder) {
+  const study::Layout& layout = cluster.layout;
+  const Buffer values = values_of(cluster, run, token, slab, block);
+  const bool is_binned = layout.fields[layout.field_of(slab)].error.has_value();
+  if (!cluster.shape.outside)
+    return is_binned ? coder.code(slab, values.view()) : client::SlabValues{slab, values};
+  const study::Place& place = layout.place_of(layout.field_of(slab));
+  std::vector<client::Piece> pieces;
+  for (uint32_t cell = 0; cell < place.cells_in(block); ++cell) {
+    if (cluster.shape.attaches(token, place.first_cell(block.first) + cell))
+      pieces.push_back({cell, 1});
+  }
+  const std::span<const client::Piece> of_one_rank = pieces;
+  const client::PresentCells present(place, block, {&of_one_rank, 1});
+  const client::PartialBlock partial(layout, block, slab, present, values.view(),
+                                     *cluster.shape.outside);
+  if (is_binned) return partial.coded(coder);
+  return partial.sparse(Buffer::allocate(place.cells_in(block) * layout.value_bytes_of(slab)));
 }
 
 // The cells lie in a row. Each mesh begins its numbering one cell further along.
@@ -114,11 +139,8 @@ void Solver::send_step() {
     const SlabIndex slab = layout.slab_index(field, steps_sent_ - first_step);
     ++slabs_sent_;
     for (uint32_t part = 0; part < options_.senders; ++part) {
-      const Buffer values =
-          values_of(cluster_, run_, token_, slab, layout.block(part, options_.senders));
-      const client::SlabValues made = layout.fields[field].error
-                                          ? coders_[part].code(slab, values.view())
-                                          : client::SlabValues{slab, values};
+      const client::SlabValues made = slab_of(cluster_, run_, token_, slab,
+                                              layout.block(part, options_.senders), coders_[part]);
       tell_sender(part, [=](client::Sender& sender) { sender.add({made}); });
     }
   }

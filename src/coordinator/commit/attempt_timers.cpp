@@ -209,11 +209,17 @@ void Attempts::record_silences() {
 
 void Attempts::exclude_outage(Duration outage) {
   if (in_order_for(kTimerPeriod)) out_of_order_since_ = context_.now();
-  const Time now = in_order_since_ = context_.now();
+  in_order_since_ = context_.now();
+  exclude_pause(outage);
+}
+
+void Attempts::exclude_pause(Duration pause) {
+  const Time now = context_.now();
+  in_order_since_ = std::min(now, in_order_since_ + pause);
   for (auto& [token, watch] : watches_) {
-    if (watch.silent_since < now) watch.silent_since = std::min(now, watch.silent_since + outage);
+    if (watch.silent_since < now) watch.silent_since = std::min(now, watch.silent_since + pause);
     watch.complaints.reset();
-    excuse_progress(watch, outage);
+    excuse_progress(watch, pause);
   }
 }
 

@@ -257,5 +257,40 @@ TEST(Timers, OutageLongerThanTheStepTimeoutIsNotHeldAgainstASolver) {
   EXPECT_TRUE(study.finish(waiting).counted);
 }
 
+bool is_fenced(SimulatedStudy& study, const Solver& solver) {
+  return !Autopsy(study).ledger().appended().find(solver.token())->open();
+}
+
+// As on an overloaded machine.
+TEST(DeadRun, IsNoticedByALeaderThatKeepsPausing) {
+  SimulatedStudy study({.coordinators = 1, .silence_timeout = 30s});
+  Solver& dead = study.start_run(0, 1);
+  Solver& live = study.start_run(1, 1);
+  dead.kill();
+  dead.node().cut_power();
+  for (int pause = 0; pause < 9; ++pause) {
+    study.coordinators[0].node().pause();
+    study.world.run_for(1100ms);
+    study.coordinators[0].node().resume();
+    study.world.run_for(4s);
+  }
+  EXPECT_TRUE(is_fenced(study, dead));
+  EXPECT_TRUE(study.finish(live).counted);
+}
+
+TEST(DeadRun, IsNoticedWhileRestartedRanksLoad) {
+  SimulatedStudy study({.silence_timeout = 15s});
+  study.complete_runs(1, 3);
+  Solver& dead = study.start_run(0, 1);
+  dead.kill();
+  dead.node().cut_power();
+  for (RankMachine& rank : study.ranks) {
+    rank.node().load_delay = 24s;
+    rank.start();
+  }
+  study.world.run_for(20s);
+  EXPECT_TRUE(is_fenced(study, dead));
+}
+
 }  // namespace
 }  // namespace quorra::simulated
