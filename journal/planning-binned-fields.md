@@ -41,7 +41,7 @@ The plan's pilot, the status's projection and the advice on errors all need the 
 |---|---|
 | Extrapolate the ranks' stored bytes | Before the first compaction there are only logs, which grow in proportion to the runs. Histograms do not. Not built. |
 | Have the ranks count a sample of strips, and report the bytes | That is exact for today's runs and error, but says nothing of 4,000 runs or of another error. It needs a new message too. Not built. |
-| **Read nine percentiles of about 4,000 series through `/v1/maps`** | Built. It is in the field's units, so it serves any error and any pilot's estimator. The servers did not change. |
+| **Read nine percentiles of about 1,000 series through `/v1/maps`** | Built. It is in the field's units, so it serves any error and any pilot's estimator. The servers did not change. |
 
 A run's bytes depend on how smooth it is in space and time, which percentiles cannot show. So they come from the ranks' own count of their records. Each report keeps both in `launcher/samples.json`, since a pilot's servers have usually stopped.
 
@@ -57,6 +57,35 @@ We compared it with a NumPy model of the packing, for 640 series of 4,000 runs a
 | mostly dry | 123 | 119 | 91 |
 
 A pilot of 32 runs has not seen the cells that only rare floods reach, so it is a quarter too low where most cells are seldom wet. From 256 runs the last two rows were 50 and 113.
+
+### Against whole studies
+
+Each study had three ranks and 24 steps, at 1 cm, and was planned from its first 32 runs. The disk is that of all ranks, in MB. Each ran once, on a busy machine, with a sample of 4,096 series.
+The bytes of a run were within 2% in all four. The real flood is blends of 18 ANUGA runs, on 7,286 cells, and the others have 20,000.
+
+| Values | Runs | Without a pilot | With one | The peak that it took |
+|---|---|---|---|---|
+| valley | 2,000 | 1,536 | 402 | 325 |
+| a real flood | 2,000 | 551 | 121 | 107 |
+| spillway | 2,000 | 1,536 | 91 | 104 |
+| normal | 1,000 | 1,350 | 394 | 375 |
+
+**Footprints are foreseen much less well.** In 3,000 runs that each reached 1% of 4 million cells, a rank ended with 141 MB. The plan gave 571 MB without a pilot, 71 MB from 32 runs, and 225 MB from 300.
+The plan therefore says so when a pilot's runs seldom wet the same cells.
+
+The sample was then cut to 1,024 series, and read on eight threads, because each step that it has costs a chain of every logged run. With 400,000 cells and 120 steps, `quorra status` went from 0.45 to 0.21 s, and projected the same disk.
+
+On a disk of 75 MB, the status warned after 20 runs, and projected 229 MB. The study waited at run 143, and both ranks were killed. Once the disk had been enlarged, it finished with 237 MB in use, and all its maps within their error.
+
+### Memory
+
+Ranks know nothing of a pilot, so they set their budgets by the upper estimate, and a backlog can fill those. A pilot therefore does not lower the plan's *most* memory. The plan also gives a *usual* figure: the runs that are due,
+one epoch's records, and a share of the buffers for counting and reading. That share, 0.35, is fitted to two measurements, so these are no test of it. With it, and Lockgate's two threads, the plan gives 461 MB for the second.
+
+| A rank of | Usual, with a share of 0.25 | Measured | The plan's most |
+|---|---|---|---|
+| Two, with 1 million cells and 120 steps, and 48 runs at once | 400 MB | 388 MB | 5.0 GB |
+| Forty-four, in the full Lockgate with its viewers, at run 666 | 396 MB, for one thread where it had two | 590 MB | 2.0 GB |
 
 ### Advice on the error
 

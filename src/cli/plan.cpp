@@ -114,6 +114,14 @@ uint64_t inodes_of_runs(const study::RunsSpec& runs) {
                                                                                : own * runs.count;
 }
 
+// An old epoch that is pinned keeps its checkpoints, and the log since.
+double pinned_disk(const study::Study& study, const study::Needs& needs, double runs_per_s) {
+  const double runs = runs_per_s * std::chrono::duration<double>(study.server.pin_lifetime).count();
+  const double copies = std::min(study.server.replicas, study.server.ranks);
+  return copies / study.server.ranks *
+         (needs.state + needs.only_on_disk + needs.log * std::min(runs / study.runs.count, 1.0));
+}
+
 json plan_of(const study::Study& study, const Options& options, const std::string& of_pilot) {
   const study::Layout layout = study.fresh_layout();
   study::check_run_count(layout, study.runs.count);
@@ -193,6 +201,7 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"rank_retry_disk_bytes", disk(ranks, ample.log_ratio, overflow)},
       {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
       {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
+      {"rank_pinned_disk_bytes", pinned_disk(study, needs, runs_per_s)},
       {"rank_handoff_bytes", ample.handoffs},
       {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
       {"solver_ranks", solver_ranks},
@@ -268,6 +277,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                each_and_all("  disk, with replicas", "rank_disk_bytes"),
                {"  the same, while a rank is out", size("rank_failover_disk_bytes"), ""},
                {"  the same, with the shortest logs", size("rank_least_disk_bytes"), ""},
+               {"  more disk, while readers pin epochs", size("rank_pinned_disk_bytes"), ""},
                {"  disk for handoffs, if there is room", size("rank_handoff_bytes"), ""},
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])},

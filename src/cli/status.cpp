@@ -46,8 +46,11 @@ int show_status(const std::string& path, bool as_json, bool with_accuracy) {
   reader.call_other_hosts();
   nlohmann::json status = reader.read();
   if (with_accuracy || !as_json) {
+    auto outlook = std::async(std::launch::async, [&directory, status] {
+      return can_be_read(status) ? outlook_of(directory, status) : nullptr;
+    });
     status["accuracy"] = accuracy_of(directory, status);
-    status["outlook"] = can_be_read(status) ? outlook_of(directory, status) : nullptr;
+    status["outlook"] = outlook.get();
   }
   if (as_json) {
     fmt::print("{}\n", status.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));

@@ -1,6 +1,7 @@
 """The report begins with both errors of every kind of field, in its own units."""
 
 import re
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -100,14 +101,17 @@ def test_each_scenario_has_its_own_errors_by_its_weights(make_cluster: MakeClust
     scenario = np.array(["now", "later"] * (RUNS // 2))
     rate = np.where(np.arange(RUNS) < 80, 0.01, 0)
     study = {
-        "fields": {"depth": {"units": "m", "keep_values": True}},
+        "fields": {
+            "depth": {"units": "m", "keep_values": True},
+            "codes": {"expression": "depth", "keep_values": True, "absolute_error": 0.005},
+        },
         "design": {"table": "events.csv", "scenario": "climate"},
         "weights": {"columns": ["rate"]},
         "return_periods": [10],
     }
     cluster = report_of(make_cluster, study, events=csv({"climate": scenario, "rate": rate}))
-    for name in "now", "later":
-        rows = rows_of(cluster, f"depth, scenario {name}")
-        medians = saved(cluster).depth.sel(percentile=50, scenario=name).values
+    for field, name in product(("depth", "codes"), ("now", "later")):
+        rows = rows_of(cluster, f"{field}, scenario {name}")
+        medians = saved(cluster)[field].sel(percentile=50, scenario=name).values
         check_median(rows["p50"], floods()[(scenario == name) & (rate > 0)], medians)
         assert f"cell {WILD_CELL}, step {WILD_STEP}" in rows["level:10"]

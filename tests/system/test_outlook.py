@@ -107,10 +107,10 @@ def test_a_disk_that_will_fill_is_foreseen_and_a_full_one_loses_nothing(
     wait_until(lambda: "will fill" in words(cluster.quorra("status").stdout), "the warning")
     filler.unlink()
 
+    send_runs(cluster, values, range(20, 50))  # compactions are due from 32 runs on
     with ThreadPoolExecutor() as pool:
-        sending = pool.submit(send_runs, cluster, values, range(20, 120))
-        cluster.wait_for_committed(25)  # a compaction is due from 32 runs on
         with kept_full(disk):
+            sending = pool.submit(send_runs, cluster, values, range(50, 120))
             cluster.wait_for(lambda status: "room" in status["waiting_for"], "the study to wait")
             cluster.kill("rank-0")
             assert not sending.done()

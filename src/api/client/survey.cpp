@@ -43,6 +43,7 @@ nlohmann::json Survey::read(const study::Layout& layout, const study::Field& fie
       std::min(std::max(most_series / field.steps, kFewestCellsSurveyed), cells);
   const uint64_t stride =
       std::min<uint64_t>(parts_needed(wanted * field.steps, most_series), field.steps);
+  size_t requests = 0;
   const size_t width = estimator::value_bytes(field.precision);
   std::vector<double> figures(statistics.size() * planes.size());
   nlohmann::json header;
@@ -50,6 +51,7 @@ nlohmann::json Survey::read(const study::Layout& layout, const study::Field& fie
     const uint64_t span = stride * parts_needed(kSeriesInAnswer, count);
     for (uint64_t step = stride / 2; step < field.steps; step += span) {
       const uint64_t end = std::min<uint64_t>(step + span, field.steps);
+      if (requests++ % parts != part) continue;
       const uint64_t steps = parts_needed(end - step, stride);
       const std::string body = source(fmt::format(
           "/v1/maps/{}?manifest=digest&statistics={}&planes={}&steps={}:{}:{}&cells={}:{}{}",

@@ -21,8 +21,9 @@ struct Survey {
   std::vector<std::string> statistics, planes;  // as /v1/maps names them
   std::string query;                            // further parameters, each after an "&"
   uint64_t most_series = 0;                     // a field that has no more is read whole
+  size_t part = 0, parts = 1;  // of the requests, so that several threads can share them
 
-  // Returns the header of the last answer. Throws ApiError.
+  // Returns the header of the last answer, or null if this part has no request. Throws ApiError.
   nlohmann::json read(const study::Layout& layout, const study::Field& field, const Source& source,
                       const Visitor& visit) const;
 };

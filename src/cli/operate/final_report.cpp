@@ -42,7 +42,7 @@ std::string unchecked_meshes(const json& counts) {
 std::string warnings_of_samples(api::ApiClient& api, const study::StudyDirectory& directory) try {
   const json status = api.get("/v1/status");
   if (status["serving"] != true || status["committed"] == 0) return "";
-  const FieldSamples samples = sample_fields(api, directory.layout(), status, false);
+  const FieldSamples samples = sample_fields(directory, status, false);
   keep_samples(directory, samples);
   return readable_warnings(outlook_of(api, directory.layout(), status, samples));
 } catch (const api::ApiError&) {

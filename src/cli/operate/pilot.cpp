@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "api/client/access.h"
 #include "cli/report/status.h"
 #include "platform/os/files.h"
 
@@ -61,8 +60,7 @@ FieldSamples with_kept_code_bytes(FieldSamples samples, const study::StudyDirect
 FieldSamples samples_of_pilot(const study::StudyDirectory& directory) try {
   const json status = StatusReader(directory).ask_coordinators();
   if (status["serving"] != true || status["committed"] == 0) return kept_samples(directory);
-  api::ApiClient api(api::api_access(directory));
-  return with_kept_code_bytes(sample_fields(api, directory.layout(), status, false), directory);
+  return with_kept_code_bytes(sample_fields(directory, status, false), directory);
 } catch (const api::ApiError&) {
   return kept_samples(directory);
 }

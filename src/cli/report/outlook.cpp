@@ -17,7 +17,8 @@ namespace {
 using nlohmann::json;
 using study::FieldSample;
 
-constexpr uint64_t kSeriesSampled = 4096;
+constexpr uint64_t kSeriesSampled = 1024;
+constexpr size_t kSamplers = 8;  // each request waits for one rank's disk
 constexpr uint64_t kGrowthBetweenLooks = 4;
 
 bool is_binned(const study::Field& field) { return field.error.has_value(); }
@@ -53,9 +54,13 @@ study::Study outline_of(const study::Layout& layout, const json& status,
   return study;
 }
 
-FieldSample sample_of(api::ApiClient& api, const study::Layout& layout, const study::Field& field) {
+FieldSample part_of_sample(api::ApiClient& api, const study::Layout& layout,
+                           const study::Field& field, size_t part) {
   const estimator::Scenarios& scenarios = layout.scenarios;
-  api::Survey survey{.planes = {"estimate"}, .most_series = kSeriesSampled / scenarios.count() + 1};
+  api::Survey survey{.planes = {"estimate"},
+                     .most_series = (kSeriesSampled - 1) / scenarios.count() + 1,
+                     .part = part,
+                     .parts = kSamplers};
   for (const double one : FieldSample::kPercentiles)
     survey.statistics.push_back(one == 0 ? "min" : one == 100 ? "max" : fmt::format("p{}", one));
   const std::optional<double> mark = study::Absence(layout, field).mark;
@@ -73,6 +78,7 @@ FieldSample sample_of(api::ApiClient& api, const study::Layout& layout, const st
     if (!scenarios.names.empty()) survey.query = "&scenario=" + scenarios.names[scenario];
     const json header = survey.read(
         layout, field, [&](const std::string& target) { return api.get_bytes(target); }, take);
+    if (header.is_null()) break;
     sample.runs = std::max(sample.runs, header.value("scenario_runs", header.value("runs", 0u)));
   }
   return sample;
@@ -150,25 +156,40 @@ std::string name_of_disk(const json& disk) {
 }
 
 json look_at(const study::StudyDirectory& directory, const json& status,
-             std::function<bool()> hurry) try {
+             const std::function<bool()>& hurry) try {
   const study::Layout& layout = directory.layout();
   if (status.at("serving") != true || status.at("committed") == 0 ||
       std::ranges::none_of(layout.fields, is_binned))
     return nullptr;
-  api::ApiClient api(api::api_access(directory), {}, std::move(hurry));
-  return outlook_of(api, layout, status, sample_fields(api, layout, status, true));
+  api::ApiClient api(api::api_access(directory), {}, hurry);
+  return outlook_of(api, layout, status, sample_fields(directory, status, true, hurry));
 } catch (const std::exception&) {
   return nullptr;  // advice must not stop a study, or hide its status
 }
 
 }  // namespace
 
-FieldSamples sample_fields(api::ApiClient& api, const study::Layout& layout, const json& status,
-                           bool only_binned) {
-  FieldSamples samples;
-  for (const study::Field& field : layout.fields) {
-    if (!only_binned || is_binned(field) || field.keep_values)
-      samples[field.name] = sample_of(api, layout, field);
+FieldSamples sample_fields(const study::StudyDirectory& directory, const json& status,
+                           bool only_binned, const std::function<bool()>& hurry) {
+  const study::Layout& layout = directory.layout();
+  const auto read_part = [&, access = api::api_access(directory)](size_t part) {
+    api::ApiClient api(access, {}, hurry);
+    FieldSamples samples;
+    for (const study::Field& field : layout.fields) {
+      if (!only_binned || is_binned(field) || field.keep_values)
+        samples[field.name] = part_of_sample(api, layout, field, part);
+    }
+    return samples;
+  };
+  std::vector<std::future<FieldSamples>> others;
+  while (others.size() + 1 < kSamplers)
+    others.push_back(std::async(std::launch::async, read_part, others.size() + 1));
+  FieldSamples samples = read_part(0);
+  for (std::future<FieldSamples>& other : others) {
+    for (const auto& [name, part] : other.get()) {
+      samples[name].series += part.series;
+      std::ranges::copy(part.wet, std::back_inserter(samples[name].wet));
+    }
   }
   add_code_bytes(layout, status, samples);
   return samples;

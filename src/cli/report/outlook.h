@@ -14,9 +14,9 @@ namespace quorra::cli {
 using FieldSamples = std::map<std::string, study::FieldSample>;  // by the field's name
 
 // Of all the fields, or of the binned ones alone. `status` is /v1/status, from a leader that has
-// counted a run. Throws ApiError.
-FieldSamples sample_fields(api::ApiClient& api, const study::Layout& layout,
-                           const nlohmann::json& status, bool only_binned);
+// counted a run. `hurry` is as for ApiClient. It does not wait out a fault, and throws ApiError.
+FieldSamples sample_fields(const study::StudyDirectory& directory, const nlohmann::json& status,
+                           bool only_binned, const std::function<bool()>& hurry = nullptr);
 
 // The `outlook` of `quorra status --json`. Null unless the study has a binned field, and its
 // servers can show some runs now.

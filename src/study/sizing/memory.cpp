@@ -65,7 +65,7 @@ constexpr double kCopiesOfWindow = 3;
 constexpr unsigned kMostQueryThreads = 4;
 // For counting a binned field's log into a checkpoint, or for one read of it.
 constexpr double kWorkingBytes = 100e6;
-constexpr double kUsualShareOfWorking = 0.25;
+constexpr double kUsualShareOfWorking = 0.35;  // fitted: journal/planning-binned-fields.md
 constexpr double kUsualEpochSeconds = 1;
 
 // The share of its series that take part in tiles, of which the last of each group is not full.
