@@ -27,8 +27,9 @@ struct CoordinatorConfig {
   // If set, the entry that published this host's copy of the study's definition. It counts as a
   // high-water mark.
   std::function<uint64_t()> defined_at;
-  protocol::Settings settings;  // at founding; later changes are submitted
-  protocol::Rows rows;          // likewise
+  protocol::Settings settings;             // at founding; later changes are submitted
+  protocol::Rows rows;                     // likewise
+  uint64_t buffered_staging = UINT64_MAX;  // of each rank; see study::MemoryBudget
   Duration rank_timeout = study::kDefaultRankTimeout;
   Duration least_hedge = study::kLeastHedge;
   Duration silence_timeout = study::kDefaultSilenceTimeout;

@@ -50,6 +50,7 @@ void RankMachine::start() {
                      .most_loaded = most,
                      .states_in_memory = squeezes ? std::optional(most - 1) : std::nullopt,
                      .staging = cluster_.shape.staging_bytes(),
+                     .buffered_staging = cluster_.shape.buffered_staging,
                      .records = cluster_.shape.record_bytes,
                      .overflow = std::min(overflow, cluster_.shape.overflow_bytes),
                      .waits_at_overflow = !from_disk};
@@ -165,6 +166,7 @@ void CoordinatorMachine::start() {
          .replicas = {shape.replicas, shape.may_keep_one_copy},
          .defined_at = [this] { return defined_at; },
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
+         .buffered_staging = shape.buffered_staging,
          .rank_timeout = shape.rank_timeout,
          .least_hedge = shape.least_hedge,
          .silence_timeout = shape.silence_timeout,

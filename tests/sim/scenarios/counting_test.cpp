@@ -67,6 +67,17 @@ TEST_F(SlowCounts, LogsAreCountedOnceTheStudyIsIdleUnlessTheyAreShort) {
   EXPECT_EQ(checkpoints(), 8);
 }
 
+TEST(SmallStaging, AnEpochDoesNotLingerForMoreRunsThanCanBeStaged) {
+  Shape shape{.runs = 100, .staged_runs = 1000};
+  shape.buffered_staging = 6 * shape.layout().run_bytes({0, 2});
+  SimulatedStudy study(shape);
+  study.complete_runs(0, 1);
+  const Time began = study.world.now();
+  for (RunId run = 1; run < 100; ++run) study.launch(run);
+  study.await("every run", [&] { return std::ranges::all_of(study.solvers, &Solver::counted); });
+  EXPECT_LT(seconds(study.world.now() - began), 3);
+}
+
 TEST(LateShard, TakesManySmallRunsInAnEpochThoughItHasRoomForOneOfTheWorstSize) {
   Shape shape{.runs = 40, .shard_cells = 2048, .binned = 1, .error_in_units = {1e3}};
   shape.record_bytes = shape.layout().run_bytes({0, 6});
