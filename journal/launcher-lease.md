@@ -44,4 +44,4 @@ A user's own `quorra run` takes the lease from a stand-in at any time, so the sa
 ## What it does not cover
 
 - Slurm ends a job whose batch node fails, even with `--no-kill`, so servers that all belong to one allocation go with it.
-- A host that is shut down in good order sends SIGTERM, which stops the study as Ctrl-C does. A stand-in takes that signal as its host's shutdown, and leaves the study to the next.
+- A shutdown is told from a user's SIGTERM by its sender, which is process 1. If a terminal's hang-up reaches `quorra run` first, the study stops as at Ctrl-C.

@@ -35,6 +35,14 @@ int launch_under_lease(const StartOptions& options, StartedStudy& started) try {
       holder.stands_in ? ", or give this command again to launch from here" : ""));
 }
 
+// The study is to stop with this command, but not with its machine.
+void leave_if_shutting_down(StartedStudy& started) {
+  if (!cluster::machine_is_shutting_down() || cluster::line_of_stand_ins(started.roster()).empty())
+    return;
+  fmt::print(stderr, "This machine is shutting down, so another host goes on with the study.\n");
+  started.give_way_to("");
+}
+
 int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kRun);
@@ -44,7 +52,14 @@ int run(const StartOptions& options, bool retry_failed) {
     api::ApiClient api(api::api_access(started.directory()));
     launcher::retry_failed_runs(api);
   }
-  return launch_under_lease(options, started);
+  try {
+    const int code = launch_under_lease(options, started);
+    if (code == Command::kInterrupted) leave_if_shutting_down(started);
+    return code;
+  } catch (const UserError&) {  // as when it was writing the maps
+    leave_if_shutting_down(started);
+    throw;
+  }
 }
 
 Command::Action define(CLI::App& app) {

@@ -60,7 +60,7 @@ HeldLease::HeldLease(const study::StudyDirectory& directory, const cluster::Host
     herald_ = std::jthread([this](const std::stop_token& stop) {
       while (!is_asked_to_stop() && sleep_unless_stopped(stop, kSignalPoll)) {
       }
-      if (is_asked_to_stop()) tell_of_the_end(true);
+      if (is_asked_to_stop() && !cluster::machine_is_shutting_down()) tell_of_the_end(true);
       cluster::defer_second_interrupt(false);
     });
   }

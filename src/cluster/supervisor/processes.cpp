@@ -39,11 +39,13 @@ constexpr auto kTimeToPassAStopOn = 1s;
 
 std::atomic<bool> stop_requested;
 std::atomic<pid_t> stop_requester;  // 0 for the kernel
+std::atomic<bool> shutting_down;
 std::atomic<int> interrupts;
 std::atomic<bool> defers_interrupt;
 
 void request_stop(int number, siginfo_t* signal, void* /*context*/) {
   stop_requester = signal->si_pid;
+  if (number == SIGTERM && signal->si_pid == 1) shutting_down = true;
   stop_requested = true;
   eventfd_write(stop_event(), 1);
   if (number == SIGINT && (++interrupts > 1 || !defers_interrupt)) std::signal(SIGINT, SIG_DFL);
@@ -142,6 +144,8 @@ const std::atomic<bool>& catch_stop_signals() {
   if (before.sa_handler == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // under nohup
   return stop_requested;
 }
+
+bool machine_is_shutting_down() { return shutting_down; }
 
 void defer_second_interrupt(bool defers) {
   defers_interrupt = defers;

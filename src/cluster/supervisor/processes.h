@@ -24,6 +24,8 @@ constexpr std::string_view kKeeperPrefix = "keeper-";
 
 // From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
 const std::atomic<bool>& catch_stop_signals();
+// Whether the init process has sent a SIGTERM, as it does to every process before a reboot.
+bool machine_is_shutting_down();
 // While this is on, a second SIGINT takes effect only when it is turned off. A third does at once.
 void defer_second_interrupt(bool defers);
 // A descriptor that becomes readable, for good, when that flag is set.
