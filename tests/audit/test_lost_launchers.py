@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,14 @@ SCRIPT = (
     'echo "$(hostname) $MODULE" >> {0}/began; until [ -e {0}/released ]; do sleep 0.1; done; '
     'exec "$@"'
 )
+
+# Queues a SIGTERM that names process 1 as its sender, as at a shutdown.
+AS_INIT = """
+import ctypes, platform, struct, sys
+rt_sigqueueinfo = {"x86_64": 129, "aarch64": 138}[platform.machine()]
+details = struct.pack("6i104x", 15, 0, -1, 0, 1, 0)
+ctypes.CDLL(None).syscall(rt_sigqueueinfo, int(sys.argv[1]), 15, details)
+"""
 
 
 def launch(site: Site, machine: Machine, *options: object, wrapper: str = "sh") -> Process:
@@ -73,9 +82,13 @@ def finish(site: Site, machines: list[Machine], directory: Path) -> None:
         assert sorted(maps["run"][:].tolist()) == list(range(RUNS))
 
 
-def test_a_study_finishes_unattended_after_two_launchers_hosts_are_lost(site: Site) -> None:
+def test_a_study_finishes_unattended_after_one_launcher_is_shut_down_and_the_next_dies(
+    site: Site,
+) -> None:
     machines = list(site.add("n01", "n02", "n03"))
-    launch(site, machines[0], *site.over(*machines))
+    run = launch(site, machines[0], *site.over(*machines))
+    machines[0].call(sys.executable, "-c", AS_INIT, *pids_on(machines[0], "quorra run"))
+    run.wait(60)
     machines[0].off()
     second = next_launcher(site, machines[1:])
     machines[0].on()  # the stand-in starts its nodes, as `quorra run` would have

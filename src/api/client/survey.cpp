@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <numbers>
+#include <utility>
 
 #include "api/client/api_client.h"
 #include "api/client/decoding.h"
@@ -47,7 +48,15 @@ nlohmann::json Survey::read(const study::Layout& layout, const study::Field& fie
   const size_t width = estimator::value_bytes(field.precision);
   std::vector<double> figures(statistics.size() * planes.size());
   nlohmann::json header;
-  for (const auto [first, count] : stretches_among(cells, wanted)) {
+  std::vector<CellStretch> stretches = stretches_among(cells, wanted);
+  // A small mesh is asked for whole, since each request takes longer than its cells do.
+  std::vector<bool> is_passed_over;
+  if (cells * parts_needed(field.steps, stride) <= kSeriesInAnswer) {
+    is_passed_over.assign(cells, true);
+    for (const auto [first, count] : std::exchange(stretches, {{0, cells}}))
+      std::fill_n(is_passed_over.begin() + ptrdiff_t(first), count, false);
+  }
+  for (const auto [first, count] : stretches) {
     const uint64_t span = stride * parts_needed(kSeriesInAnswer, count);
     for (uint64_t step = stride / 2; step < field.steps; step += span) {
       const uint64_t end = std::min<uint64_t>(step + span, field.steps);
@@ -62,6 +71,7 @@ nlohmann::json Survey::read(const study::Layout& layout, const study::Field& fie
                                     {"shape", {statistics.size(), planes.size(), steps, count}}});
       header = nlohmann::json::parse(Decoder(bytes_of(body)).next<std::string>());
       for (uint64_t series = 0; series < steps * count; ++series) {
+        if (!is_passed_over.empty() && is_passed_over[series % count]) continue;
         for (size_t layer = 0; layer < figures.size(); ++layer) {
           Decoder value(values.subspan((layer * steps * count + series) * width, width));
           figures[layer] = width == sizeof(float) ? value.next<float>() : value.next<double>();
