@@ -101,6 +101,19 @@ def test_a_study_finishes_unattended_after_one_launcher_is_shut_down_and_the_nex
     wait_until(lambda: not any(each.processes() for each in machines), "the servers to stop")
 
 
+def test_boot_lines_finish_a_study_whose_hosts_have_all_rebooted(site: Site) -> None:
+    machines = list(site.add("n01", "n02", "n03"))
+    launch(site, machines[0], *site.over(*machines))
+    for machine in machines:
+        machine.off()
+    for machine in machines:
+        machine.on()
+        machine.must("boot", "--host", machine.name)
+    assert machines[0].processes()
+    next_launcher(site, machines)
+    finish(site, machines, site.dir)
+
+
 def test_a_paused_launcher_that_wakes_starts_nothing_and_stops_nothing(site: Site) -> None:
     n01, *others = machines = list(site.add("n01", "n02", "n03"))
     run = launch(site, n01, *site.over(*machines))

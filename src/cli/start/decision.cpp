@@ -37,7 +37,7 @@ std::string why_idle(const Observation& seen) {
   if (seen.hosts.at(seen.host).drained) return seen.host + " has been drained";
   if (seen.mode.kind == Mode::kDown) return "the study has been stopped";
   if (seen.mode.kind == Mode::kRun && seen.mode.host == seen.host && !seen.run_pid &&
-      !seen.mode.was_up)
+      !seen.mode.was_up && !seen.may_be_stood_in_for)
     return "the study's `quorra run` has ended";
   return "";
 }

@@ -55,7 +55,8 @@ struct Observation {
   std::string host;  // the one to start, which need not be among `hosts`
   std::map<std::string, HostState> hosts;
   cluster::ServerMode mode;
-  std::optional<int> run_pid;  // of the `quorra run` that has this directory
+  std::optional<int> run_pid;        // of the `quorra run` that has this directory
+  bool may_be_stood_in_for = false;  // so that its servers are wanted though it has gone
   uint32_t replicas = 2;
   // This host's ranks, if the study has begun and the folder above theirs is gone; and that folder.
   std::map<std::string, std::string> lost_ranks;

@@ -39,6 +39,7 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
                    .origin = origin_of(directory),
                    .host = cluster::local_host_config(roster, request.host_config).host,
                    .mode = roster.mode(),
+                   .may_be_stood_in_for = cluster::may_be_stood_in_for(roster),
                    .replicas = cluster::start_keys(roster).server.replicas};
   if (const auto run_lock = roster.lock_file(cluster::Roster::kRunLock); locks.is_held(run_lock))
     seen.run_pid = cluster::NodeLock::holder(run_lock).value_or(0);

@@ -54,6 +54,10 @@ std::optional<Commission> open_commission_in(const Roster& roster) {
   return is_open ? commission : std::nullopt;
 }
 
+bool may_be_stood_in_for(const Roster& roster) {
+  return open_commission_in(roster) && !roster.is_alone();
+}
+
 void post_commission(Roster& roster, const Commission& commission) {
   roster.map().post(kCommissionKey, item_text(commission));
 }

@@ -27,6 +27,8 @@ constexpr char kCommissionKey[] = "commission.presence";
 std::optional<Commission> commission_in(const Roster& roster);
 // Nothing if that has been stopped, or the study has.
 std::optional<Commission> open_commission_in(const Roster& roster);
+// Whether the servers of `quorra run` are to outlast it, since another host may go on in its place.
+bool may_be_stood_in_for(const Roster& roster);
 void post_commission(Roster& roster, const Commission& commission);
 // These two lose to any later commission that has not been heard of. After the first no stand-in
 // begins, and one that is at work posts it again. The second stops that one too.

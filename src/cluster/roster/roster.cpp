@@ -541,7 +541,8 @@ bool Roster::wants(const std::string& host) const {
   const std::optional<NodeSpec> supervisor = spec(supervisor_name(host));
   if (!supervisor || supervisor->state != NodeSpec::State::kActive || directory_.is_replaced())
     return false;
-  if (now.kind == ServerMode::Kind::kRun && now.host == host) return !run_has_ended(host);
+  if (now.kind == ServerMode::Kind::kRun && now.host == host)
+    return !run_has_ended(host) || may_be_stood_in_for(*this);
   return now.kind != ServerMode::Kind::kDown;
 }
 
