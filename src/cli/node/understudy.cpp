@@ -64,7 +64,8 @@ Duration Understudy::watch(api::ApiClient& api) {
   const ptrdiff_t place = std::ranges::find(line, host_) - line.begin();
   const Duration left = api::kLeaseLapse + kHeadStart * std::min(place, kMostHeadStarts) -
                         api::silence_of_launcher(api);
-  if (left > 0s) return left;
+  // A new leader counts the silence only from when it is first asked.
+  if (left > 0s) return place == 0 ? std::min<Duration>(left, api::kLeaseRenewal) : left;
   const bool was_refused = !cluster::why_not_standing_in(roster_, host_).empty();
   start_stand_in(*commission);
   return was_refused ? kAfterARefusal : kShortestWatch;
