@@ -163,3 +163,31 @@ def test_many_stops_by_a_program_that_does_not_wait_fail_no_run(make_cluster: Ma
         run.wait(60)
     release(cluster)
     cluster.run()
+
+
+def test_an_earlier_term_claims_nothing_and_writes_no_maps(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"count": 2}})
+    script_solver(cluster, "hold()")
+    running = cluster.up().start_run()
+    wait_until_holding(cluster, 2)
+    api = Viewer(cluster)
+    earlier = api.json("/v1/launcher")["term"]
+    assert api.request("/v1/leases", {"action": "inherit", "term": earlier})[0] == 409
+
+    running.send_signal(signal.SIGSTOP)
+    release(cluster)
+    wait_until((cluster.dir / "launcher/ending.json").exists, "its launcher to end")
+    later = api.json("/v1/leases", {"action": "take", "term": earlier})["term"]
+    running.send_signal(signal.SIGCONT)
+    assert running.wait(60) == 2 and "has taken over" in said(cluster)
+    assert not [*cluster.dir.glob("maps.nc*"), *cluster.dir.glob("report.txt")]
+
+    def claim(run: int, term: int) -> int:
+        one = {"run": run, "attempt": 1, "owner": f"quorra launcher #{term:016x}"}
+        return Viewer(cluster).request("/v1/claims", {"claims": [one]})[0]
+
+    cluster.quorra("extend", 4)
+    assert (claim(2, earlier), claim(2, later)) == (409, 200)
+    cluster.down()
+    cluster.up()  # whose leader has only the ledger to go by
+    assert claim(3, earlier) == 409
