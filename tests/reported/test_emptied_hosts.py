@@ -1,5 +1,7 @@
 """A host returns with an empty disk. Whatever is given there, the study keeps its own nodes."""
 
+import os
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -7,7 +9,7 @@ from typing import Any
 import pytest
 
 from audit.lab.lab import sh
-from reported.audit_site import Site, apart, until
+from reported.audit_site import Site, apart, child_of, until
 from reported.test_audit import acknowledges, resumed_by_run
 from reported.trigger import TRIGGER
 
@@ -119,7 +121,9 @@ def boot_that_was_cut_short(site: Site) -> bool:
     before, emptied = lose_the_disk_of_the_run(site, hosts), hosts[0]
     emptied.boot()
     if TRIGGER:  # as if it had been killed before it stored any of the roster
-        sh("rm", "-rf", emptied.dir / "roster", emptied.dir / "spare/roster")
+        site.power_off(emptied)
+        sh("rm", "-rf", *(emptied.dir / name for name in ("roster", "spare/roster", "nodes")))
+        site.power_on(emptied)
         for words in (
             ["run", emptied.file, *emptied.options],
             ["up", emptied.file, *emptied.options],
@@ -136,11 +140,22 @@ def boot_that_was_cut_short(site: Site) -> bool:
 
 
 def all_but_the_folder_of_nodes(site: Site) -> bool:
-    hosts = two(site)[::-1]
-    before, emptied = lose_the_disk_of_the_run(site, hosts), hosts[0]
-    emptied.boot()
-    sh("rm", "-rf", emptied.dir / "roster", emptied.dir / "spare/roster")
-    (emptied.dir / "nodes" / "etcd-of-before").mkdir(parents=True)
+    """Its `quorra run` had yet to launch, so no stand-in comes, and its boot starts nothing."""
+    emptied, other = hosts = two(site)[::-1]
+    before = {"committed": 0, "ranks": homes_of_ranks(site, other)}
+    emptied.quorra("down")
+    run = site.start(emptied, "run", emptied.file)
+    assert until(lambda: site.status(emptied).get("stopped") is False, 30)
+    os.kill(child_of(run), signal.SIGSTOP)
+    assert until(lambda: other.boot(check=False, quiet=True) and other.pids(), 30)
+    site.wait(other, lambda s: s["fully_replicated"])
+    os.kill(child_of(emptied.init), signal.SIGKILL)
+    run.send_signal(signal.SIGCONT)  # nsenter has stopped with its child, which it must reap
+    emptied.init.wait()
+    emptied.prefix = emptied.network
+    lost = [emptied.dir / "roster", emptied.dir / "spare", *emptied.dir.glob("nodes/rank-*")]
+    sh("rm", "-rf", *lost)
+    site.power_on(emptied)
     emptied.boot()
     site.start(emptied, "run", emptied.file, *emptied.options)
     return check_goes_on(site, hosts, before)
