@@ -23,7 +23,6 @@ class Maps(Workload):
     refreshes: int = 4
     runs_between: int = 3  # two refreshes
     statistics: str = "p5,p50,p95"
-    keep_values: bool = False
     export: bool = True
 
 
@@ -73,7 +72,7 @@ def one_round(study: Study, workload: Maps, watch: Stopwatch, runs: range) -> No
 
 
 def measure(workload: Maps) -> Figures:
-    with Study(workload, {"fields": {"depth": {"keep_values": workload.keep_values}}}) as study:
+    with Study(workload) as study:
         watch = Stopwatch(study)
         each = workload.runs // workload.rounds
         for first in range(0, workload.rounds * each, each):

@@ -12,7 +12,8 @@ namespace {
 
 // Small enough to spread a map over a rank's threads, and to let other viewers in between.
 constexpr size_t kPartBytes = 4 << 20;
-constexpr size_t kMostStepsInPart = 1024;
+// Every part of a long series reads its files' tables, which grow with the steps. So it has few.
+constexpr size_t kUsualStepsInPart = 1024, kMostStepsInPart = 16 << 10, kPartsOfSeries = 8;
 // A part may be so large if that saves a rank from reading the same bytes again.
 constexpr size_t kLargestPartBytes = 32 << 20;
 // A kept field's maps take a pass over every run's values. So many take about a second.
@@ -238,7 +239,8 @@ class MapQuery final : public Query {
     question.first_cell = row.first;
     question.end_cell = row.at(row.count - 1) + 1;
     question.stride = static_cast<uint32_t>(row.stride);
-    const size_t at_once = std::clamp<size_t>(series_in_part_ / patch.cells(), 1, kMostStepsInPart);
+    const size_t most = std::clamp(selection_.steps.size() / kPartsOfSeries + grain_.steps, kUsualStepsInPart, kMostStepsInPart);
+    const size_t at_once = std::clamp<size_t>(series_in_part_ / patch.cells(), 1, most);
     for (size_t step = 0, end = 0; step < selection_.steps.size(); step = end) {
       end = end_of_group(step);
       while (end < selection_.steps.size() && end_of_group(end) - step <= at_once)
