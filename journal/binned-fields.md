@@ -64,6 +64,4 @@ The binned study committed its runs in only 32 to 34 epochs, against 212, so sta
 
 ## Not done yet
 
-- A map that is read again and again still reads its strips' whole log each time.
 - A start still checks every file.
-- `keep_values` cannot yet keep the codes, so the two keys are refused together.

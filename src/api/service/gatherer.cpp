@@ -137,6 +137,8 @@ void Gatherer::receive(const Address& address, const wire::Answer& answer, const
   if (entry.empty()) return;
   Peer& peer = peers_.at(address);
   peer.busy_since = loop_.now();
+  if (peer.sent.empty() || answer.id < peer.sent.begin()->first)
+    peer.oldest_answered_at = loop_.now();
   peer.newest_answered = std::max(peer.newest_answered, answer.id);
   peer.slowest = std::max(peer.slowest, loop_.now() - entry.mapped().at);
   take_answer(address, entry.mapped(), answer, payload);
@@ -219,13 +221,15 @@ bool Gatherer::is_stalled(const Address& address) const {
          loop_.now() - peer->second.busy_since > study::kGatherElsewhereAfter;
 }
 
-// A rank whose disk hangs may still answer other reads from memory.
+// A rank whose disk hangs may still answer other reads from memory. One that is only busy lets
+// quick reads overtake too, but goes on answering its oldest.
 void Gatherer::pass_over_stuck_reads(const Address& address) {
   Peer& peer = peers_.at(address);
   const bool all = is_stalled(address);
   for (auto& [id, sent] : peer.sent) {
     const bool overtaken =
-        id < peer.newest_answered && loop_.now() - sent.at > study::kGatherElsewhereAfter;
+        id < peer.newest_answered &&
+        loop_.now() - std::max(sent.at, peer.oldest_answered_at) > study::kGatherElsewhereAfter;
     if (!all && !overtaken) continue;
     const bool was_overdue = std::exchange(sent.overdue, true);
     if (!jobs_.contains(sent.job)) continue;

@@ -78,6 +78,7 @@ class Gatherer {
     std::optional<protocol::Channel> channel;
     std::map<uint64_t, Sent> sent;  // by Read id
     Time busy_since;                // or its last answer, if that is later
+    Time oldest_answered_at;        // when it last answered the oldest of those
     uint64_t newest_answered = 0;   // Read id
     Duration slowest{};             // of its answers
   };

@@ -239,7 +239,8 @@ class MapQuery final : public Query {
     question.first_cell = row.first;
     question.end_cell = row.at(row.count - 1) + 1;
     question.stride = static_cast<uint32_t>(row.stride);
-    const size_t most = std::clamp(selection_.steps.size() / kPartsOfSeries + grain_.steps, kUsualStepsInPart, kMostStepsInPart);
+    const size_t most = std::clamp(selection_.steps.size() / kPartsOfSeries + grain_.steps,
+                                   kUsualStepsInPart, kMostStepsInPart);
     const size_t at_once = std::clamp<size_t>(series_in_part_ / patch.cells(), 1, most);
     for (size_t step = 0, end = 0; step < selection_.steps.size(); step = end) {
       end = end_of_group(step);

@@ -61,6 +61,10 @@ class BinnedField final : public FieldArithmetic {
     return answer_from_bins(owner_, *summaries_, read, sources);
   }
 
+  bool is_quick(const wire::Read& read, const ReadSources& sources) const override {
+    return is_quick_from_bins(owner_, read, sources);
+  }
+
  private:
   void save_chain(BinnedScan& scan, uint32_t scenario, uint32_t first_layer, uint32_t count,
                   CheckpointWriter& out) const {

@@ -12,10 +12,6 @@ namespace {
 namespace binned = estimator::binned;
 using binned::kChainSteps;
 
-// Packing a strip's summaries costs about as much as reading 30 more runs does. A viewer reads
-// several times before so many have come (journal/binned-reads.md).
-constexpr uint32_t kRunsWorthCounting = 8;
-
 // The steps of one chain that a read asks for.
 struct AskedChain {
   binned::StepSet steps;
@@ -82,10 +78,13 @@ class BundleRead {
   // Calls `use` for each of the chains of each of these strips, which ascend. So do the calls,
   // unless strips are watched.
   void for_each_history(std::span<const uint32_t> strips, const Use& use) {
-    // One step is what a viewer looks at, but an export reads each chain once. Sums for sensitivity
-    // would cost a single map more than they are likely to save.
-    is_worth_keeping_ = watched_ && ((read_.steps.size() == 1 && !summaries_.needs_run_ids()) ||
-                                     watched_->is_repeated(subject_, strips));
+    // One step of many cells is what a viewer looks at, but an export reads each chain once. Sums
+    // for sensitivity would cost a single map more than they are likely to save.
+    const bool is_view =
+        read_.steps.size() == 1 && !asks_for_few_cells(read_) && !summaries_.needs_run_ids();
+    is_worth_keeping_ = watched_ && (is_view || watched_->is_repeated(subject_, strips));
+    // A map stays watched when a checkpoint overtakes its strips.
+    is_watched_ = watched_ && watched_->is_watched(subject_);
     std::map<size_t, Group> groups;  // by the number of records that are already counted
     for (const uint32_t strip : strips) {
       auto [counted, records] =
@@ -109,12 +108,12 @@ class BundleRead {
     BinnedScan scan(arithmetic_, read_.shard, subject_.bundle, files_, group.strips,
                     summaries_.needs_run_ids(), start);
     summaries_.check(read_.question, scan.runs_by_scenario()[read_.scenario]);
-    const bool is_due = scan.later_runs() >= kRunsWorthCounting;
+    const bool is_due = watched_ && scan.later_runs() >= watched_->runs_worth_counting();
     for (size_t index = 0; index < group.strips.size(); ++index) {
       const uint32_t strip = group.strips[index];
       const std::shared_ptr<const Counted> before = std::move(group.counted[index]);
       std::shared_ptr<Counted> after;
-      if (is_due && (before || (is_worth_keeping_ && watched_->has_room()))) {
+      if (is_due && (before || (is_worth_keeping_ && watched_->has_room(is_watched_)))) {
         const SegmentLabel& last = files_.recipe().records.back()->label();
         after = std::make_shared<Counted>(
             Counted{{last.epoch, last.proposal, last.runs}, scan.runs_by_scenario()});
@@ -128,7 +127,7 @@ class BundleRead {
         if (before) watched_->forget(subject_, strip, *before);
         throw;
       }
-      if (after) watched_->keep(subject_, strip, std::move(after), before.get());
+      if (after) watched_->keep(subject_, strip, std::move(after), before.get(), is_watched_);
     }
   }
 
@@ -168,7 +167,7 @@ class BundleRead {
   WatchedStrips* const watched_;  // may be null
   const AskedChains& chains_;
   WatchedStrips::Subject subject_;
-  bool is_worth_keeping_ = false;
+  bool is_worth_keeping_ = false, is_watched_ = false;
 };
 
 class BinnedRead {
@@ -260,6 +259,16 @@ FieldAnswer answer_from_bins(const ShardArithmetic& arithmetic, const binned::Su
                              const wire::Read& read, const ReadSources& sources) {
   if (!read.steps.empty()) summaries.check(read.question, runs_presumed(read, sources.recipe));
   return std::visit(BinnedRead(arithmetic, summaries, read, sources), read.question);
+}
+
+bool is_quick_from_bins(const ShardArithmetic& arithmetic, const wire::Read& read,
+                        const ReadSources& sources) {
+  if (read.steps.empty() || asks_for_few_cells(read)) return true;
+  if (read.steps.size() > 1 || !sources.watched) return false;
+  const auto [bundle, layer] = arithmetic.bundles().position_of(
+      arithmetic.layout().slab_index(read.field, read.steps.front()));
+  return sources.recipe.records.size() < sources.watched->runs_worth_counting() ||
+         sources.watched->has_any({read.shard, bundle, read.scenario, {layer}});
 }
 
 }  // namespace quorra::rank

@@ -11,4 +11,8 @@ FieldAnswer answer_from_bins(const ShardArithmetic& arithmetic,
                              const estimator::binned::Summaries& summaries, const wire::Read& read,
                              const ReadSources& sources);
 
+// Whether it asks for few cells, or for one step of which little or none of the log must be read.
+bool is_quick_from_bins(const ShardArithmetic& arithmetic, const wire::Read& read,
+                        const ReadSources& sources);
+
 }  // namespace quorra::rank

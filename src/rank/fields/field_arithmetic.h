@@ -78,6 +78,16 @@ struct FieldAnswer {
 // A reader is told to ask for less than this.
 constexpr size_t kLargestAnswer = 512 << 20;
 
+// Of a read that is quick even from the disk, such as one cell's series.
+constexpr uint64_t kCellsOfQuickRead = 16;
+
+inline bool asks_for_few_cells(const wire::Read& read) {
+  const auto* map = std::get_if<estimator::MapQuestion>(&read.question);
+  if (!map) return std::holds_alternative<estimator::KeptQuestion>(read.question);
+  return (map->end_cell - map->first_cell) / std::max(map->stride, 1u) * read.rows <=
+         kCellsOfQuickRead;
+}
+
 // For a field that keeps none. Throws UserError.
 inline void refuse_if_about_kept_values(const wire::Read& read) {
   if (read.weighting) throw UserError("only kept values can be weighted");
@@ -109,6 +119,8 @@ class FieldArithmetic {
   // For an epoch of so many runs. Never blocks. Both throw UserError if the read makes no sense.
   virtual ReadNeeds needs(const wire::Read& read, uint32_t runs) const = 0;
   virtual FieldAnswer answer(const wire::Read& read, const ReadSources& sources) const = 0;
+  // A guess that decides only the order of the answers. Never blocks.
+  virtual bool is_quick(const wire::Read&, const ReadSources&) const { return true; }
 };
 
 }  // namespace quorra::rank

@@ -103,6 +103,11 @@ class KeptField final : public FieldArithmetic {
     return answer;
   }
 
+  bool is_quick(const wire::Read& read, const ReadSources& sources) const override {
+    if (read.values) return read.values->cells <= kCellsOfQuickRead;
+    return sources.kept.empty() ? summary_->is_quick(read, sources) : asks_for_few_cells(read);
+  }
+
  private:
   // Kept codes know no more than the histograms do, unless the runs are to be told apart.
   bool is_for_summary(const wire::Read& read) const {

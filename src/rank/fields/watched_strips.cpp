@@ -42,17 +42,19 @@ WatchedStrips::Found WatchedStrips::find(const Subject& subject, uint32_t strip,
   return {};
 }
 
-bool WatchedStrips::has_room() {
+bool WatchedStrips::has_room(bool is_watched) {
   const std::lock_guard lock(mutex_);
   const uint64_t usual_bytes = kept_.empty() ? kBookkeeping : bytes_ / kept_.size();
   return make_room(kWatched, estimator::binned::kStripCells, usual_bytes, kStillWatched) &&
-         make_room(kUnused, estimator::binned::kStripCells, usual_bytes, kStillWatched);
+         (is_watched ||
+          make_room(kUnused, estimator::binned::kStripCells, usual_bytes, kStillWatched));
 }
 
 void WatchedStrips::keep(const Subject& subject, uint32_t strip,
-                         std::shared_ptr<const Counted> counted, const Counted* predecessor) {
+                         std::shared_ptr<const Counted> counted, const Counted* predecessor,
+                         bool is_watched) {
   if (predecessor) forget(subject, strip, *predecessor);
-  const Standing standing = predecessor ? kWatched : kUnused;
+  const Standing standing = predecessor || is_watched ? kWatched : kUnused;
   const uint64_t bytes = bytes_held_by(*counted);
   const std::lock_guard lock(mutex_);
   if (!make_room(standing, counted->series, bytes, kStillWatched)) return;
@@ -92,6 +94,13 @@ void WatchedStrips::trim(Limits limits, Time now) {
 uint64_t WatchedStrips::bytes() const {
   const std::lock_guard lock(mutex_);
   return bytes_;
+}
+
+auto WatchedStrips::standing_of(const Subject& subject) const -> std::optional<Standing> {
+  const std::lock_guard lock(mutex_);
+  const auto first = kept_.lower_bound({subject, 0, 0, 0});
+  if (first == kept_.end() || std::get<Subject>(first->first) != subject) return std::nullopt;
+  return first->second.standing;
 }
 
 void WatchedStrips::enqueue(Place kept, Standing standing) {

@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "platform/env/loop.h"
 #include "rank/shard_state.h"
@@ -41,14 +42,22 @@ class WatchedStrips {
     uint64_t series_of_map = 0;  // in this rank's shards, at one step
   };
 
+  // A strip is counted again only once so many runs have come since, and never for fewer.
+  explicit WatchedStrips(uint32_t runs_worth_counting)
+      : runs_worth_counting_(runs_worth_counting) {}
+  uint32_t runs_worth_counting() const { return runs_worth_counting_; }
+
   // The newest that ends at one of the recipe's records. So nothing is ever used that belongs to
   // another history, or that the recipe's own checkpoint has overtaken.
   Found find(const Subject& subject, uint32_t strip, const Recipe& recipe);
+  // Whether any of its strips is kept, and whether the first of those has been used since.
+  bool has_any(const Subject& subject) const { return standing_of(subject).has_value(); }
+  bool is_watched(const Subject& subject) const { return standing_of(subject) == kWatched; }
   // Whether keep() is likely to take another strip that is not a successor.
-  bool has_room();
+  bool has_room(bool is_watched = false);
   // Keeps it if there is room. It takes the place of `predecessor`, from which it was counted.
   void keep(const Subject& subject, uint32_t strip, std::shared_ptr<const Counted> counted,
-            const Counted* predecessor);
+            const Counted* predecessor, bool is_watched = false);
   void forget(const Subject& subject, uint32_t strip, const Counted& counted);
   // Notes a read, and says whether one of the latest few thousand was the same.
   bool is_repeated(const Subject& subject, std::span<const uint32_t> strips);
@@ -73,6 +82,7 @@ class WatchedStrips {
   };
   using Place = std::map<Key, Kept>::iterator;
 
+  std::optional<Standing> standing_of(const Subject& subject) const;
   void enqueue(Place kept, Standing standing);
   void dequeue(Place kept);
   void drop(Place kept);
@@ -81,6 +91,7 @@ class WatchedStrips {
   bool make_room(Standing standing, uint64_t series, uint64_t bytes, Duration idle);
   bool drop_if_idle(Standing standing, Duration idle);
 
+  const uint32_t runs_worth_counting_;
   mutable std::mutex mutex_;
   Limits limits_;
   Time now_;

@@ -47,7 +47,7 @@ class Watching : public testing::Test {
   const Buffer summary = Buffer::allocate(kStripBytes);
   uint64_t room = UINT32_MAX;
   Time now;
-  WatchedStrips watched;
+  WatchedStrips watched{8};
 };
 
 TEST_F(Watching, AStripServesOnlyRecipesThatHaveItsLastRecord) {
@@ -78,6 +78,14 @@ TEST_F(Watching, GoingThroughAllTheStepsKeepsOneMoreMapAndLeavesAWatchedOne) {
     wait(3s);
     EXPECT_LT(watched.bytes(), 2.1 * kMapStrips * kStripBytes);
   }
+}
+
+TEST_F(Watching, AMapThatACheckpointOvertakesDoesNotCompeteWithThoseThatWereReadOnce) {
+  view(0), view(0), view(1);
+  EXPECT_FALSE(watched.has_room());
+  EXPECT_TRUE(watched.has_room(watched.is_watched({.layers = {0}})));
+  EXPECT_TRUE(watched.has_any({.layers = {1}}) && !watched.is_watched({.layers = {1}}));
+  EXPECT_FALSE(watched.has_any({.layers = {2}}));
 }
 
 TEST_F(Watching, AMapThatDoesNotFitKeepsWhatDoesAndAllGoesOnceItIsIdle) {

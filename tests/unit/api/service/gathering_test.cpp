@@ -180,6 +180,17 @@ TEST_F(Gathering, SlowHolderIsAskedOnceAndAwaitedWhateverTheOtherSays) {
   }
 }
 
+TEST_F(Gathering, BusyRankThatLetsQuickReadsOvertakeIsNotPassedOver) {
+  gatherer.learn(placement = std::make_shared<Placement>(Placement{2, {{"a", "b"}, {"a", "b"}}}));
+  for (const Duration delay : {3s, 6s, 9s, 0s}) {
+    a.delay = delay;
+    ask(std::to_string(delay.count()));
+    world.run_for(100ms);
+  }
+  EXPECT_THAT(outcomes_after(10s), SizeIs(4));
+  EXPECT_EQ(b.reads, 0);
+}
+
 TEST_F(Gathering, ReadThatOnlyAHungRankCanAnswerIsRefusedInTheEnd) {
   a.hung = true;
   b.node.kill();
