@@ -16,15 +16,18 @@ import xarray
 
 import quorra
 from support.browser import Browser
-from support.cluster import Cluster, MakeCluster, private_network, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, private_network, wait_until
 from support.given_values import ONE_RANK, csv, saved, send_runs
 from support.studies import check_live, play, synthetic_study
 from support.viewer import page_link
+from system.test_continued_inputs import study_of as continued_study
 from system.test_feed_every_way import SECONDS, STUDY
 from system.test_feed_mistakes import GRID, feed, folder_of
 from system.test_feed_preview import preview
 from system.test_feed_units import takes
-from system.test_work_dirs import study_of
+from system.test_looks import ENTRIES, WALKS
+from system.test_packages_in_place import extend, study_with_package
+from system.test_work_dirs import WAITS, study_of
 
 
 @pytest.mark.parametrize("home", ["goes back too", "cannot be written"])
@@ -212,6 +215,58 @@ def test_a_far_folder_among_hundreds_takes_results_after_finish_only_if_it_is_li
     cluster.run(check=False)
     assert sent(cluster) == [0]
     assert (tmp_path / "top/gauges/peak").exists() == bool(links)
+
+
+@pytest.mark.parametrize("name, found", [("RAIN", 0), ("../RAIN", 1)])
+def test_a_computed_second_name_gives_tar_a_link(
+    make_cluster: MakeCluster, name: str, found: int
+) -> None:
+    line = f"'test -d ../rain; tar cf - ' + {name!r}.lower() + ' | tar tf - | grep dat'"
+    cluster = study_of(
+        make_cluster, f"send(len(os.popen({line}).readlines()))", count=1, links=["../rain"]
+    )
+    (cluster.home / "../rain").mkdir()
+    (cluster.home / "../rain/1.dat").write_text("1")
+    cluster.run()
+    assert sent(cluster) == [found]
+
+
+def test_an_edit_of_a_file_that_came_to_a_package_in_the_first_job_is_taken_for_the_runs(
+    make_cluster: MakeCluster,
+) -> None:
+    code = "FILE = HERE / (LAW + '.' + 'NPY'.lower())\nFILE.exists() or FILE.write_text('1')"
+    lines = "import flood\nsend(flood.FILE.read_text())"
+    cluster, package = study_with_package(make_cluster, "launcher", code, lines, count=1)
+    cluster.run()
+    (package / "manning.npy").write_text("22")
+    assert extend(cluster, 2).returncode == 0
+    assert sent(cluster) == [1, 22]
+
+
+def test_a_walk_is_taken_for_yours_while_you_are_busy_in_the_directory(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = study_of(make_cluster, f"{ENTRIES}{WAITS}\nsend({WALKS})", count=1)
+    (cluster.home / "rain.dat").write_text("1")
+    running = cluster.start_run()
+    wait_until((cluster.home / "ready-0").exists, "the run")
+    line = f"touch {cluster.home}/go; while :; do sleep 0.1; done"
+    with subprocess.Popen(line, shell=True, cwd=cluster.dir / "runs/0/1") as shell:
+        with contextlib.ExitStack() as ending:
+            ending.callback(shell.kill)
+            assert running.wait(TIMEOUT_S) == 0
+    assert sent(cluster) == [0]
+
+
+@pytest.mark.parametrize("rule, depths", [("checked", [12, 1, 1]), ("kept", [12, 12, 12])])
+def test_a_job_that_makes_a_file_again_has_the_earlier_one_only_if_inputs_are_kept(
+    make_cluster: MakeCluster, rule: str, depths: list[int]
+) -> None:
+    """long-runs.md, "The inputs of later jobs"."""
+    prepare = "edit('state', str(first_in('state', 'beside') if step else 12))"
+    cluster = continued_study(make_cluster, prepare, "first_in('state')", continued_inputs=rule)
+    cluster.run()
+    assert saved(cluster)["depth_max"].values[:, 0].tolist() == depths
 
 
 RAISES_A_LEVEE_UNSEEN = """

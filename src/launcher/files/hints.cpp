@@ -116,8 +116,7 @@ bool Hints::use_a_container() const {
 
 bool Hints::make_an_archive() const {
   const auto has = [&](const char* word) { return words.contains(word); };
-  return looks_unseen ||
-         std::ranges::any_of(std::array{"tar", "bsdtar", "tarfile", "cpio", "rsync", "du"}, has);
+  return looks_unseen || std::ranges::any_of(std::array{"tar", "bsdtar", "tarfile", "cpio"}, has);
 }
 
 bool Hints::feed_from_a_container() const { return words.contains("feed") && use_a_container(); }
