@@ -2,6 +2,7 @@
 // hard or symbolic, differently from a file. See journal/large-inputs.md.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -31,7 +32,7 @@ class RoomForCopies {
 
   const std::filesystem::path runs_;
   const size_t at_once_;
-  uint64_t approved_bytes_ = kAlwaysAffordable;
+  std::atomic<uint64_t> approved_bytes_ = kAlwaysAffordable;
 };
 
 }  // namespace quorra::launcher

@@ -67,19 +67,18 @@ const ModelFiles::Input& ModelFiles::read(const fs::path& file, study::FileState
 uint64_t ModelFiles::digest_of_data(const fs::path& file, study::FileState state) {
   if (!read_.contains(file)) {
     const fs::path real = fs::weakly_canonical(reach(file));
-    if (not_data_.contains(real)) return 0;
+    if (tables_.contains(real) || shared_.contains(real)) return 0;
   }
   return read(file, state).digest;
 }
 
 std::map<std::string, std::string> ModelFiles::names_in(const TreePlan& plan) const {
-  const std::set<fs::path> shared = meant_to_be_shared(study_), tables = tables_of(study_);
   std::map<std::string, std::string> names;
   for (const auto& [path, node] : plan.nodes()) {
     if (node.fate != TreePlan::Fate::kFile || !(node.is_used || plan.may_be_input(path))) continue;
     const fs::path name = fs::path(plan.name_of(path)).lexically_relative(plan.home());
     // Our results may come to replace another study's.
-    if (!tables.contains(path) && !gathers_results(name, shared, study_) &&
+    if (!tables_.contains(path) && !gathers_results(name, shared_, study_) &&
         !templates_.results().is_of_another_study(path, path))
       names[path] = name;
   }
@@ -90,6 +89,8 @@ std::map<std::string, std::string> ModelFiles::names_in(const TreePlan& plan) co
 ModelFiles::Inputs ModelFiles::look() {
   const fs::path home = fs::canonical(reach(study_.home));
   const study::ParameterTable& settings = study_.design.settings;
+  tables_ = tables_of(study_);
+  shared_ = meant_to_be_shared(study_);
   Inputs found;
   Evidence evidence;
   CodeInPlace::Files packages;
@@ -123,8 +124,6 @@ ModelFiles::Inputs ModelFiles::look() {
   }
   uncopied_ = {.hides_modules = is_fed && in_place_->computes_names(packages)};
   guard_.read_record();
-  not_data_ = tables_of(study_);
-  not_data_.merge(meant_to_be_shared(study_));
   const auto state_in_place = [&](const fs::path& file) {
     if (const fs::path folder = file.parent_path(); !evidence.folders.contains(folder))
       evidence.folders[folder] = study::time_of_change(folder);
@@ -225,12 +224,13 @@ void ModelFiles::confirm() {
 void ModelFiles::look_again() {
   const Inputs found = look();
   if (std::exchange(inputs_, found) == found) return;
-  model_.reset();
+  if (const auto before = std::exchange(model_, {}); before != model()) ++changes_seen_;
   check_(true);
 }
 
 Changes ModelFiles::changes_in(const TreePlan& plan) {
   if (!check_) return {};
+  if (!inputs_) inputs_ = look();
   const std::map<std::string, std::string> names = names_in(plan);
   const auto is_new = [&](const auto& one) {
     return plan.nodes().at(one.first).need != TreePlan::Need::kForThisRun &&
@@ -270,6 +270,7 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
 }
 
 void ModelFiles::forget() {
+  ++changes_seen_;
   templates_.forget();
   inputs_.reset();
   model_.reset();

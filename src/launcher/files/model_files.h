@@ -59,6 +59,8 @@ class ModelFiles {
   Changes changes_in(const TreePlan& plan);
   // So that all are read again.
   void forget();
+  // It grows whenever a look finds another model, or the files are forgotten.
+  uint64_t changes_seen() const { return changes_seen_; }
 
  private:
   struct Input {
@@ -97,11 +99,13 @@ class ModelFiles {
   PackageGuard guard_{study_.home, study_dir_, [this](const auto& file, study::FileState state) {
                         return digest_of_data(file, state);
                       }};
-  std::set<std::filesystem::path> not_data_;  // the study's tables, and what the runs are to share
+  // As of the last look: the study's tables, and what the runs are to share.
+  std::set<std::filesystem::path> tables_, shared_;
   bool has_counted_runs_ = false;
   std::optional<Inputs> inputs_;
   std::optional<protocol::Model> model_;  // of those
   Evidence evidence_;
+  uint64_t changes_seen_ = 0;
   Inputs read_;  // by their paths
   std::set<std::string> given_;
   FirstVersions first_versions_{study_dir_};

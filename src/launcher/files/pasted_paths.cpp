@@ -73,6 +73,7 @@ std::string PastedPaths::examine(const fs::path& path) const {
 }
 
 const std::string& PastedPaths::record_of(const fs::path& path) {
+  const std::scoped_lock lock(mutex_);
   if (const auto found = known_.find(path); found != known_.end()) return found->second;
   const fs::path file = study_dir_ / study::Entry::kLauncher /
                         fmt::format("pasted/{:016x}", checksum(bytes_of(path.native())));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "study/directory/shared_inputs.h"
 
@@ -24,6 +25,7 @@ class PastedPaths {
 
   std::filesystem::path home_, study_dir_;
   bool records_;
+  std::mutex mutex_;
   std::map<std::string, std::string> known_;
 };
 

@@ -94,7 +94,8 @@ Templates::Templates(study::Study study, fs::path study_dir)
       results_(std::make_shared<ResultLists>(study_, study_dir_, Credentials())) {}
 
 const std::vector<Templates::File>& Templates::files() const {
-  if (files_) return *files_;
+  const std::scoped_lock lock(reading_);
+  if (are_read_) return readings_.back();
   std::vector<File> files;
   bytes_kept_ = 0;
   tables_ = tables_of(study_);
@@ -106,7 +107,9 @@ const std::vector<Templates::File>& Templates::files() const {
          {fs::weakly_canonical(reach(study_dir_ / study::Entry::kRuns))}, files);
   }
   judge_logs(files);
-  return files_.emplace(std::move(files));
+  readings_.push_back(std::move(files));
+  are_read_ = true;
+  return readings_.back();
 }
 
 // A name that output is sent to does not count as a mention.

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <filesystem>
+#include <list>
 #include <memory>
+#include <mutex>
 #include <set>
 
 #include "launcher/files/result_lists.h"
@@ -42,8 +44,11 @@ class Templates {
   // Refuses whatever is meant for a parameter and would not be filled in, here or in the command.
   void check_placeholders() const;
   ResultLists& results() const { return *results_; }
-  // So that they are read again.
-  void forget() { files_.reset(); }
+  // So that they are read again. What files() has given stays valid, since plans point into it.
+  void forget() {
+    const std::scoped_lock lock(reading_);
+    are_read_ = false;
+  }
 
  private:
   void read(File file, std::set<std::filesystem::path> above, std::vector<File>& files) const;
@@ -53,7 +58,9 @@ class Templates {
   study::Study study_;
   std::filesystem::path study_dir_;
   std::shared_ptr<ResultLists> results_;
-  mutable std::optional<std::vector<File>> files_;
+  mutable std::mutex reading_;
+  mutable std::list<std::vector<File>> readings_;
+  mutable bool are_read_ = false;
   mutable std::set<std::filesystem::path> tables_, shared_;
   mutable size_t bytes_kept_ = 0;
 };

@@ -27,6 +27,15 @@ struct TreeMemory {
   std::map<std::string, std::pair<study::FileState, Hints>> hints;
   std::map<std::string, bool> is_folder;  // of what dead ends stand for
   std::map<char, std::string> remarks;
+
+  // Takes in what a plan has found out about the folders, in its own copy of this.
+  void learn_from(TreeMemory copy) {
+    crowded.merge(copy.crowded);
+    vast.merge(copy.vast);
+    is_folder.merge(copy.is_folder);
+    copy.hints.merge(hints);
+    hints = std::move(copy.hints);
+  }
   std::optional<std::set<std::string>> unnamed_at_first;  // see TreePlan::unnamed()
 };
 

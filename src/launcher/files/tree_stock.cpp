@@ -142,12 +142,16 @@ void TreeStock::give(const fs::path& top, Shape shape, size_t most_trees,
     return !ready_.empty() || coming_ == 0;
   });
   std::optional<ShapedTree> tree;
-  for (; !tree && !ready_.empty(); ready_.pop_front()) {
+  while (!tree && !ready_.empty()) {
+    tree = std::move(ready_.front());
+    ready_.pop_front();
+    lock.unlock();
     try {
-      ready_.front().move_to(top);
-      tree = std::move(ready_.front());
+      tree->move_to(top);
     } catch (const fs::filesystem_error&) {  // another launcher has cleared it away
+      tree.reset();
     }
+    lock.lock();
   }
   lock.unlock();
   const bool is_new = !tree;

@@ -34,6 +34,7 @@ namespace fs = std::filesystem;
 
 constexpr std::array kSearchPaths = {"PATH",        "PYTHONPATH",      "MATLABPATH",
                                      "OCTAVE_PATH", "JULIA_LOAD_PATH", "PERL5LIB"};
+constexpr char kChangedMeanwhile[] = "the user's files changed while they were being copied";
 constexpr int kMostUpsets = 3;
 constexpr size_t kBytesPerQuotedLine = 160;
 constexpr auto kTimeToPrepare = std::chrono::seconds(1);  // in one step
@@ -260,7 +261,19 @@ std::optional<LastJob> WorkDirs::job_to_continue(JobId id, const std::string& mo
 JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   make_unsynced_folder(work_dir(id).parent_path());  // so that no other waits for it
   std::unique_lock turn(preparing_);
-  const auto began = LauncherClock::now();
+  auto began = LauncherClock::now();
+  // Lets others be prepared during `work`. If one of them sees an edit meanwhile, the model that
+  // was approved for this attempt may not be the one that it has been given.
+  const auto out_of_turn = [&](const auto& work) {
+    const uint64_t seen = files_.changes_seen();
+    turn.unlock();
+    auto result = work();
+    const auto ended = LauncherClock::now();
+    turn.lock();
+    began += LauncherClock::now() - ended;
+    if (files_.changes_seen() != seen) throw StartRefused(kChangedMeanwhile, false);
+    return result;
+  };
   if (!question_.empty()) throw UserError(question_);
   study::Placeholders values = placeholders_for(id);
   if (study_.design.has_built_in("slot")) values["slot"] = std::to_string(slot);
@@ -284,13 +297,16 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   const bool is_local = study_.runs.scheduler == study::SchedulerKind::kLocal;
   if (!shows_use_) shows_use_ = is_local && study::shows_use_of_dead_ends(top.parent_path());
   const bool shows_use = *shows_use_;
-  TreePlan plan(home, study_dir_, results_, memory_);
+  TreeMemory memory = memory_;
+  TreePlan plan(home, study_dir_, results_, memory);
   const bool is_noexec =
       runs_no_programs(top.parent_path());  // and so it cannot run the job's tools
   if (killed_unread_.contains(id.run) || is_noexec) plan.give_what_is_likely();
   const std::string long_way = top / home.relative_path();
-  const PlannedCommand command = plan_inputs(study_, files_.templates(), values,
-                                             guarded_ ? "." : long_way, files_.pasted(), plan);
+  const PlannedCommand command = out_of_turn([&] {
+    return plan_inputs(study_, files_.templates(), values, guarded_ ? "." : long_way,
+                       files_.pasted(), plan);
+  });
   spec.command = command.words;
   files_.mark_removed(plan);
   if (is_noexec) refuse_programs(plan, spec.command, study_dir_);
@@ -300,14 +316,13 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   if (!memory_.unnamed_at_first)
     memory_.unnamed_at_first =
         unnamed_at_first(study_dir_, plan.unnamed(), files_.has_counted_runs());
+  memory.unnamed_at_first = memory_.unnamed_at_first;
   const bool needs_tripwires =
       !shows_use || !upsets_.empty() || restarts_ || has_unnamed_data(plan);
   const ShortNames short_names(plan, top);
   // A shell would take `cd ..` from the link, so the job gets the real path.
   spec.work_dir = top.native() + short_names.of(home);
   spec.log = spec.work_dir / kLogName;
-  fs::create_symlink(spec.work_dir.lexically_relative(work_dir(id).parent_path()),
-                     reach(work_dir(id)));
   for (std::string& word : spec.command) {
     for (size_t at = 0; (at = word.find(long_way, at)) != word.npos; ++at)
       word.replace(at, long_way.size(), spec.work_dir);
@@ -331,7 +346,11 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
     site.shares_table = is_shared;
     site.table_bytes = given_table_.bytes_for(id.run, is_shared);
   }
-  Tree tree = make_tree(plan, site, files_.templates(), values, room_, stock_);
+  Tree tree = out_of_turn([&] {
+    fs::create_symlink(spec.work_dir.lexically_relative(work_dir(id).parent_path()),
+                       reach(work_dir(id)));
+    return make_tree(plan, site, files_.templates(), values, room_, stock_);
+  });
   tree.uncopied.is_local = is_local;
   tree.uncopied.shows_use = shows_use;
   tree.uncopied.awaits_visits = needs_tripwires && !plan.hints().use_a_container();
@@ -340,8 +359,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   files_.confirm();
   std::ranges::copy(files_.packages(), std::back_inserter(tree.uncopied.shared));
   tree.uncopied.is_among_the_first = files_.is_learning() && !upsets_.contains(id.run);
-  if (files_.changes_in(plan) != changes)
-    throw StartRefused("the user's files changed while they were being copied", false);
+  if (files_.changes_in(plan) != changes) throw StartRefused(kChangedMeanwhile, false);
   if (std::string& program = spec.command.front(); program == "quorra") {
     program = own_program();  // for `quorra feed`, which must be of the study's version
   } else if (program.find('/') == program.npos &&
@@ -366,8 +384,8 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
   const uint32_t claim = study::claim_for(credentials_, id.run, id.attempt);
   spec.environment["QUORRA_CLAIM"] = std::to_string(claim);
-  for (const auto& [kind, text] : std::exchange(memory_.remarks, {}))
-    collector_.remark(id, kind, text);
+  for (const auto& [kind, text] : memory.remarks) collector_.remark(id, kind, text);
+  memory_.learn_from(std::move(memory));
   turn.unlock();  // what follows touches only this attempt's own files
   study::note_uncopied_inputs(top, claim, tree.uncopied);
   if (!is_large(id)) study::note_uncopied_inputs(spec.work_dir, claim, tree.uncopied);

@@ -86,7 +86,7 @@ class WorkDirs : public Workspace {
   std::optional<RestartDirs> restarts_;
   std::map<RunId, std::string> inherited_;  // see unfinished_runs.h
   LauncherClock::duration took_to_prepare_ = std::chrono::milliseconds(125);  // a guess at first
-  // Held from the model's approval to its confirmation, which must be one attempt's at a time.
+  // For all that attempts share while they are prepared side by side.
   std::mutex preparing_;
   // A job that could not be started is prepared again. Those that have ended are forgotten.
   std::set<std::filesystem::path> prepared_;

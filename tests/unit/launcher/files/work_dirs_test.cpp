@@ -77,6 +77,39 @@ TEST_F(WorkDirsTest, AttemptsThatArePreparedSideBySideEachGetTheirOwnRow) {
   EXPECT_EQ(dirs.unreleased().size(), runs.size());
 }
 
+TEST_F(WorkDirsTest, AnEditThatOneAttemptNoticesIsGivenToNoneOfThoseBesideIt) {
+  study_.runs.command = {"sh", "in.txt"};
+  study_.design.given = study::parse_csv("q\n1\n2\n3\n4\n5\n6\n7\n8\n9\n", "table");
+  const std::vector<RunId> runs = {1, 2, 3, 4, 5, 6, 7, 8};
+  ThreadPool pool("prepare", runs.size());
+  for (uint32_t attempt = 1; attempt <= 20; ++attempt) {
+    replace_file(study_.home / "in.txt", "first");
+    WorkDirs dirs = work_dirs();
+    ModelFiles& files = dirs.model_files();
+    const protocol::Model first = files.model();
+    files.hold_to(first, true);
+    size_t approvals = 0;
+    files.approve_with([&](bool /*has_changed*/) {
+      if (files.model() != first) throw UserError("the model has changed");
+      if (++approvals == 1 + runs.size() / 2) replace_file(study_.home / "in.txt", "the second");
+      return "";
+    });
+    dirs.prepare({0, attempt});
+    size_t refused = 0;
+    for (auto& spec : side_by_side(pool, runs, [&](RunId run) {
+           return dirs.prepare({run, attempt});
+         })) {
+      try {
+        const std::filesystem::path given = spec.get().work_dir / "in.txt";
+        EXPECT_EQ(read_file(given), "first");
+      } catch (const StartRefused&) {
+        ++refused;
+      }
+    }
+    EXPECT_GT(refused, 0);
+  }
+}
+
 TEST_F(WorkDirsTest, ANumberStaysANumberThoughAFileHasItsName) {
   for (const char* file : {"1", "2e3", "4/U", "2024/rain"}) replace_file(study_.home / file, "1");
   study_.runs.command = {"mpirun", "-np", "4", "x", "{q}", "--seed={run}", "--year", "2024"};
