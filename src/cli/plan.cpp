@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/operate/pilot.h"
 #include "cli/report/table.h"
-#include "launcher/files/run_logs.h"
+#include "launcher/files/inodes.h"
 #include "launcher/files/templates.h"
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
@@ -105,15 +105,6 @@ json sampling_errors_of(const study::Study& study) {
   return all;
 }
 
-// A counted run keeps two folders, its log, a note, and a link for its script and each listed
-// input.
-uint64_t inodes_of_runs(const study::RunsSpec& runs) {
-  if (runs.command.empty() || runs.remove_work_dirs) return 0;
-  const uint64_t own = 5 + runs.links.size() + runs.templates.size();
-  return runs.count > launcher::kMostRunsWithFolders && runs.templates.empty() ? 0
-                                                                               : own * runs.count;
-}
-
 // An old epoch that is pinned keeps its checkpoints, and the log since.
 double pinned_disk(const study::Study& study, const study::Needs& needs, double runs_per_s) {
   const double runs = runs_per_s * std::chrono::duration<double>(study.server.pin_lifetime).count();
@@ -208,7 +199,8 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"solver_rank_memory_bytes", needs.run / senders},
       {"flows", std::accumulate(flows.begin(), flows.end(), uint64_t{0}) * at_once},
       {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
-      {"run_inodes", inodes_of_runs(study.runs)},
+      {"run_inodes", launcher::inodes_left_by_runs(study.runs)},
+      {"running_inodes", launcher::inodes_of_running_attempts(study)},
       {"duration_s", study.runs.count / runs_per_s},
       {"errors", errors},
       {"sampling_errors", sampling},
@@ -307,6 +299,10 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   if (!study.runs.command.empty()) {
     fmt::print("Counted runs leave {} inodes, besides the files that they write.\n",
                plan["run_inodes"] == 0 ? "almost no" : "about " + shown(plan["run_inodes"]));
+    if (plan["running_inodes"] > 0) {
+      fmt::print("The work directories of the runs under way take up to about {} more.\n",
+                 shown(plan["running_inodes"]));
+    }
   }
   Table errors = {{"percentile", "expected", "guaranteed"}};
   for (const json& one : plan["errors"]) {

@@ -7,9 +7,9 @@ from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster, wait_until
 from system.test_work_dirs import study_of
 
 
-def planned_inodes(cluster: Cluster) -> int:
+def planned_inodes(cluster: Cluster, which: str = "run_inodes") -> int:
     plan = subprocess.check_output([QUORRA, "plan", cluster.study_file, "--json"])
-    return int(json.loads(plan)["run_inodes"])
+    return int(json.loads(plan)[which])
 
 
 def test_an_ordinary_study_keeps_each_log_in_its_work_directory(make_cluster: MakeCluster) -> None:
@@ -67,3 +67,20 @@ def test_a_large_study_gathers_small_logs(make_cluster: MakeCluster) -> None:
         assert cluster.quorra("log", run).stdout == f"run {run}, attempt 1\nis over\n"
     assert len(cluster.quorra("log", runs[1]).stdout) == (2 << 20) + 1
     assert planned_inodes(cluster) == 0
+
+
+def test_the_plan_counts_the_trees_of_running_attempts_and_a_pause_removes_them(
+    make_cluster: MakeCluster,
+) -> None:
+    lines = "(home / '../waits').touch()\n"
+    lines += "while not (home / '../go').exists(): time.sleep(0.05)\nsend(run)"
+    cluster = study_of(make_cluster, lines, count=10_001, concurrency=1)
+    cluster.start_run()
+    wait_until((cluster.home / "../waits").exists, "a run to start")
+    trees = cluster.dir / "launcher/trees"
+    listing = subprocess.check_output(["du", "-s", "--inodes", trees])
+    of_one = int(listing.split()[0])
+    assert of_one < planned_inodes(cluster, "running_inodes") < 4 * of_one
+    cluster.quorra("pause")
+    (cluster.home / "../go").touch()
+    wait_until(lambda: not any(trees.iterdir()), "the spare trees to be removed")
