@@ -62,7 +62,7 @@ Three kinds of thing [reached a later run](bugs/a-process-follows-its-tree-to-th
 | The same, from a process that the launcher cannot see, as on another node. | A job's watcher adopts the job's orphans. If any is left when the command ends, the tree is not handed on. |
 | An extended attribute of a folder, which is also where an access list is kept. | A folder's stamp has a digest of those, which is compared whenever its times have moved. |
 
-One search serves all the trees that are waiting, and the launcher then rests nine times as long as it took, unless it has no tree to give. So a machine with 10,000 solvers spends at most a tenth of a core on it.
+One search serves all the trees that are waiting, and the launcher then rests nine times as long as it took, unless it has no tree to give. In one trial of `bench/swarm.py` with 2,000 runs, 100 at once, on a busy machine with about 1,100 processes, the threads that search and mend trees took 4.4% of the study's CPU time.
 To give each attempt new folders, and move the files over, would need no search. But it costs a change for each file, and an open file would still follow.
 
 A shell that the user leaves in a work directory on a login node is seen by neither, and the guide says so.

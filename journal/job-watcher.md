@@ -43,7 +43,7 @@ Each watcher took an inotify instance, of which a user has 128 on a node. Packed
 | **dnotify** | Chosen. It has no limit but descriptors. |
 
 dnotify also reports a read of a folder's entry as a listing. A canary is empty, so it is watched exactly, and most jobs on a cluster need no instance at all.
-Any other folder has inotify while there is an instance, and then dnotify, which errs only by repeating an attempt or asking for a name. An edited file still needs inotify. A queue that overflows now counts as a listing, where it used to be ignored.
+So is any folder of a local job whose file system keeps times of access, since that time tells a listing from a read. Any other folder has inotify while there is an instance, and then dnotify, which errs only by repeating an attempt or asking for a name. An edited file still needs inotify. A queue that overflows now counts as a listing, where it used to be ignored.
 
 ## What a tester who had not written it found
 

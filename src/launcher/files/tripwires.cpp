@@ -76,6 +76,7 @@ void prepare_for_dead_ends(const fs::path& work_dir, uint32_t claim) {
 Tripwires::Tripwires(fs::path work_dir, uint32_t claim) : work_dir_(std::move(work_dir)) {
   const study::UncopiedInputs inputs = study::uncopied_inputs_of(work_dir_, claim);
   dead_ends_ = inputs.dead_ends;
+  shows_use_ = inputs.shows_use;
   if (dead_ends_.empty() || dead_ends_.front().tripwire.empty()) return;
   // If a folder cannot be watched, none is laid, and finish trusts only times of access.
   for (const study::DeadEnd& dead_end : dead_ends_) {
@@ -94,15 +95,18 @@ Tripwires::Tripwires(fs::path work_dir, uint32_t claim) : work_dir_(std::move(wo
 
 // A user has only 128 instances of inotify on a node. dnotify has no such limit, but takes a read
 // of a folder's entry for a listing. That cannot mislead for a canary, which is empty. For any
-// other folder it may cost an attempt, so that has inotify while there is any.
+// other folder it may cost an attempt, so that has inotify while there is any, unless its time of
+// access will tell.
 void Tripwires::watch(const study::DeadEnd& dead_end) {
   if (!questions_) questions_ = study::listen_to_the_job();
   const fs::path path = work_dir_ / dead_end.path;
   const bool is_folder = dead_end.kind == study::DeadEnd::Kind::kFolder;
   const bool is_canary = path.filename() == study::kCanary;
   const bool is_only_an_excuse = dead_end.original == study::kWalkedFromOutside;
-  if (!is_canary && !listings_) listings_ = Descriptor(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
-  if (!is_canary && listings_) {
+  const bool wants_inotify = !is_canary && !shows_use_;
+  if (wants_inotify && !listings_)
+    listings_ = Descriptor(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+  if (wants_inotify && listings_) {
     const int watch = ::inotify_add_watch(listings(), path.c_str(),
                                           (is_folder ? IN_ACCESS : IN_OPEN) | IN_DONT_FOLLOW);
     if (watch < 0 && !shows_absence(errno)) throw FileError("use inotify to watch", path, errno);
@@ -124,7 +128,9 @@ void Tripwires::watch(const study::DeadEnd& dead_end) {
 }
 
 void Tripwires::hear_of(const study::DeadEnd& dead_end) {
-  if (visitors_ && visitors_->are_about()) return;
+  if (shows_use_ && (dead_end.use(work_dir_) == study::DeadEnd::Use::kNone ||
+                     (visitors_ && visitors_->are_about())))
+    return;
   has_news_ = true;
   dead_end.mark_as_tried(work_dir_);
 }
@@ -167,7 +173,7 @@ void Tripwires::record_listings() {
   const timespec at_once = {};
   for (siginfo_t info; ::sigtimedwait(&own, &info, &at_once) > 0;) {
     if (!by_descriptor_.contains(info.si_fd)) continue;
-    if (visitors_ && visitors_->are_about()) ::fcntl(info.si_fd, F_NOTIFY, DN_ACCESS);  // again
+    if (shows_use_) ::fcntl(info.si_fd, F_NOTIFY, DN_ACCESS);  // the next may be the job's walk
     hear_of(*by_descriptor_.at(info.si_fd).second);
   }
   alignas(inotify_event) std::array<char, 4096> events;

@@ -49,7 +49,8 @@ class Tripwires {
   Descriptor held_;
   Descriptor listings_;
   Descriptor questions_;
-  std::optional<Visitors> visitors_;  // only if times of access will show their walks
+  bool shows_use_ = false;            // see study::UncopiedInputs
+  std::optional<Visitors> visitors_;  // only then
   bool has_news_ = false;
   std::map<int, const study::DeadEnd*> by_watch_;                              // of inotify
   std::map<int, std::pair<Descriptor, const study::DeadEnd*>> by_descriptor_;  // of dnotify
