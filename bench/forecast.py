@@ -3,7 +3,8 @@ a million cells at 60 steps in a minute. A server rank and then the leader are k
 
 Each field has an error in its own units. With --no-in-units they are sent as floats instead, and a
 run spills what is over client_memory. By default the mesh and the memory are an eighth of the
-whole. One server's share of the whole is --cells=500000 --concurrency=256 --memory-mib=512."""
+whole. One server's share of the whole is --cells=500000 --concurrency=256 --memory-mib=512, with
+at least 1,000 runs."""
 
 import time
 from dataclasses import dataclass, replace

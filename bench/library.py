@@ -31,6 +31,7 @@ class Options:
     languages: str = "c,f90,py"
     mpi_ranks: int = 4
     repeats: int = 3
+    absolute_error: float = 0
     scratch: str = str(BUILD)
 
 
@@ -68,7 +69,9 @@ def measure_shape(options: Options, cluster: Cluster, commands: dict[str, list[s
         highest = np.maximum(highest, values)
         spent = play(cluster, run, commands[language], np.array_split(orders[order], ranks), values)
         times[f"{language}, {order}, {ranks}"].append(spent)
-    if not np.array_equal(quorra.open(cluster.dir)["depth_max"][:2], highest):
+    if not np.all(
+        abs(quorra.open(cluster.dir)["depth_max"][:2] - highest) <= options.absolute_error
+    ):
         raise WrongAnswer("the maxima are not those of the values that were sent")
     return {
         case: dict(zip(["attach_ms", "run_ms"], np.median(spent, axis=0)))
@@ -84,6 +87,8 @@ def measure(options: Options) -> Figures:
         for shape in options.shapes.split(","):
             cells, steps = map(int, shape.split("x"))
             study = {"cells": cells, "steps": steps, "server": {"ranks": 4}}
+            if options.absolute_error:
+                study["fields"] = {"depth": {"absolute_error": options.absolute_error}}
             (home / shape).mkdir()
             cluster = Cluster(home / shape, study | {"runs": {"count": 1000}})
             try:

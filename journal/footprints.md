@@ -38,6 +38,19 @@ over three runs of each kind in turn. A whole run's figures include making its i
 | `keep_values` | 4 million | 23 to 29 ms | 13 MB | 55 to 59 ms | 80 MB |
 | `keep_values` | 40 million | 33 to 43 ms | 28 MB | 371 to 1,274 ms | 790 MB |
 
+### At Watershed's size
+
+One C++ process attached 4 million of the cells, and sent two binned fields, of which 5% was wet. Where all was wet, it needed about 10 MB more.
+
+| | Before | After |
+|---|---|---|
+| Two peaks, sent as they are: CPU with 40 million cells; with 400 million | 138 to 149 ms; 270 ms | 74 to 84 ms; 83 to 87 ms |
+| Their memory | 54 MB | 54 MB |
+| Two peaks that the library derives from four steps, with 400 million cells: memory | 117 MB | 85 MB |
+
+The time had followed the domain because the library listed and sorted the sampled cells of every shard, both to code it and to bound its size. It now skips a shard that has no present cell, and works the bound out.
+The memory fell because a field that is only derived from is no longer copied just to add the outside value. One that is kept, or has `missing`, still is, at 8 bytes a cell.
+
 A field that is not binned still counts its whole block against `client_memory`, so on a large domain its run asks for a disk to spill to, although it writes only its sparse parts.
 
 ## A short footprint must not pass for dry ground

@@ -29,7 +29,21 @@ So those may take only one place in 1 + the number of ranks.
 
 ## What it costs
 
-With a round trip of 40 ms, attach took 0.28 s for 0.21 s, and a run of 100 MB finished in 1.41 s for 1.24 s. Those are medians of five runs. A link takes two more round trips to open.
+These were taken on four cores of a busy machine. The first table has medians of three batches of 100 runs, in turn, from `scripts/bench relay --runs 700 --absolute-error 0.01`. Solvers, relay and ranks all shared those cores.
+
+| | Direct | Relayed |
+|---|---|---|
+| The supervisor's CPU, in ns for a value of 1.16 bytes | 0.04 | 1.11 |
+| Runs a second | 22.6 | 19.3 |
+| With a round trip of 40 ms, and five runs of 100 MB: attach; finish | 0.21 s; 1.24 s | 0.28 s; 1.41 s |
+
+So one relay carries about 1 GB/s on a core, and a link takes two more round trips to open. Lockgate's codes, at 0.33 GB/s, would need a third of a core. As floats it would need four relays.
+
+| Trial | Runs lost | The longest `finish` |
+|---|---|---|
+| The only relay is killed, in the benchmark above | 0 of 100 | 8.4 s, beside 2.9 s |
+| Three hosts behind a firewall that passes only port 7000, with 30 runs at once. Two relays, a rank and the leader are killed in turn. | 0 of 240 | 0.6 s |
+| The same hosts with one relay, which has 400 descriptors for 80 runs at once | 0 of 240 | 37 s, and 46 s to attach |
 
 ## What it does not do
 

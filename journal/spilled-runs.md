@@ -32,7 +32,7 @@ We also suspected that the sending thread, on waking, took the solver's core. Wi
 
 ## Under faults
 
-`scripts/bench forecast` has an eighth of the mesh, and kills a rank and then the leader. Each figure is one trial, on the same busy machine. No run was lost in either.
+`scripts/bench forecast --no-in-units --family normal` has an eighth of the mesh, and kills a rank and then the leader. Each figure is one trial, on the same busy machine. No run was lost in either.
 
 | | Solvers' time in Quorra | Of which in `finish` | Slowest 1% of sends |
 |---|---|---|---|
