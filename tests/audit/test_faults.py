@@ -124,6 +124,27 @@ def test_moments_and_kept_values_outlast_damage_to_archives(tmp_path: Path) -> N
     audit(tmp_path, WHEN_KEPT.split(), layout="analysed")
 
 
+def test_a_binned_study_keeps_every_promise(tmp_path: Path) -> None:
+    audit(tmp_path, ["rank_torn", "everything_killed"], layout="binned")
+
+
+def test_binned_fields_among_others_keep_every_promise_and_other_values_would_not(
+    tmp_path: Path,
+) -> None:
+    audit(tmp_path, ["rank_wiped"], layout="mixed")
+    events = list(read_folder(tmp_path / "records"))
+    for field in History(events).final["study"]["fields"]:
+        field["absolute_error"] = field["absolute_error"] and field["absolute_error"] / 2
+    assert {"chosen_error", "kept_values_are_as_sent"} <= set(violations(History(events)))
+
+    events = list(read_folder(tmp_path / "records"))
+    history = History(events)
+    history.winners[history.final["manifest"][-1]]["salt"] += ", with other values"
+    found = violations(History(events))
+    for promise in "stated_error", "chosen_error", "exact_where_promised":
+        assert any(how.startswith("flood_depth") for how in found[promise])
+
+
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:
     audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 3, {"server": {"replicas": 3}})
 

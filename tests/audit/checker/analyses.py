@@ -10,6 +10,7 @@ from typing import Callable, Iterator
 
 import numpy as np
 
+from audit.checker.binned import Field, allowed_error, is_binned, within_error
 from audit.checker.history import History
 from audit.checker.maps import Slab
 from audit.recorder.analyst import MOMENTS, digest_of_bytes
@@ -26,10 +27,13 @@ def _slabs(history: History) -> Callable[[str, int], Slab]:
     return functools.cache(functools.partial(Slab, history))
 
 
+def _about(history: History, field: str) -> Field:
+    return next(each for each in history.final["study"]["fields"] if each["name"] == field)
+
+
 def _held(history: History, answer: Event, field: str, step: int) -> Array:
     """[run, cell]: what was sent, in the field's precision."""
-    about = next(each for each in history.final["study"]["fields"] if each["name"] == field)
-    return _slabs(history)(field, step).sent(answer).astype(about["precision"])
+    return _slabs(history)(field, step).sent(answer).astype(_about(history, field)["precision"])
 
 
 def _answers(history: History, what: str) -> list[Event]:
@@ -60,7 +64,10 @@ def _two_valued(held: Array) -> Array:
 
 
 def kept_values_are_as_sent(history: History) -> Iterator[str]:
-    """They are those of the manifest's runs, bit for bit, and every epoch's can still be read."""
+    """They are those of the manifest's runs, and every epoch's can still be read.
+
+    That holds bit for bit, or to within the field's `absolute_error`.
+    """
     manifest = history.final["manifest"]
     unread = {(field, place) for field in history.final["kept"] for place in range(len(manifest))}
     for answer in _answers(history, "kept"):
@@ -69,7 +76,13 @@ def kept_values_are_as_sent(history: History) -> Iterator[str]:
         where = f"{field}, at places {kept['places']} of epoch {answer['epoch']},"
         if kept["ids"] != manifest[: answer["runs"]][places]:
             yield f"{where} names other runs than the manifest does"
-        for step, shown in enumerate(kept["digests"]):
+        about = _about(history, field)
+        for step, text in enumerate(kept.get("values", ())):
+            sent = _slabs(history)(field, step).sent(answer)[places]
+            values = np.frombuffer(base64.b64decode(text), about["precision"])
+            if not within_error(about, values, sent.ravel()).all():
+                yield f"{where} is not within its error of what was sent at step {step}"
+        for step, shown in enumerate(kept.get("digests", ())):
             if shown != digest_of_bytes(_held(history, answer, field, step)[places].tobytes()):
                 yield f"{where} is not what was sent at step {step}"
         if answer["runs"] == len(manifest):
@@ -93,8 +106,12 @@ def moments_within_margins(history: History) -> Iterator[str]:
         tests = {f"has its {name} beyond its margin": row for name, row in zip(MOMENTS, within)}
         # Doubles that were sent to a float32 field are rounded, and so is the estimate.
         promised = 0.00401 * spread + 3 * np.spacing(abs(held).max(axis=0))
+        if is_binned(about := _about(history, answer["moments"]["field"])):
+            # A deviation of two runs can move by the root of 2 times as much as they do.
+            promised += 1.5 * allowed_error(about, held).max(axis=0)
+        else:
+            tests["miscounts its runs"] = ~_two_valued(held) | (error[:2] < 1e-6).all(axis=0)
         tests["has too wide a margin"] = (margin[:2] <= promised).all(axis=0)
-        tests["miscounts its runs"] = ~_two_valued(held) | (error[:2] < 1e-6).all(axis=0)
         yield from _complaints(answer, "moments", tests)
 
 

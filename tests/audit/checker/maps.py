@@ -9,6 +9,7 @@ from typing import Iterator
 
 import numpy as np
 
+from audit.checker.binned import is_binned, misses_its_error
 from audit.checker.derived import derive
 from audit.checker.history import History
 from audit.recorder.events import Event
@@ -109,15 +110,16 @@ class Slab:
         if not answer["runs"]:
             return [] if np.isnan(shown).all() else [("exact_maps", f"{where} is not all NaN")]
         bits = f"u{shown.itemsize}"
-        # The reference estimator knows nothing of "never", which is left to the other checks.
-        expected = shown if self._field["never"] else self.expected(answer)
+        # The reference estimator knows nothing of "never" or bins, which are left to other checks.
+        unknown = self._field["never"] or is_binned(self._field)
+        expected = shown if unknown else self.expected(answer)
         differs = (shown.view(bits) != expected.view(bits)).any(axis=(0, 1))
         # The others owe nothing to the reference estimator.
         sent, percentiles, extras = self.sent(answer), shown[:count], shown[count:]
         tests = {
             "exact_maps": (differs, "is not the fold of its manifest"),
             "stated_error": (self._beyond_bound(percentiles, sent), "is beyond its own bound"),
-            "chosen_error": (self._beyond_statement(percentiles, sent), "misses the study's error"),
+            "chosen_error": (self._beyond_choice(shown, sent), "misses its chosen error"),
             "exact_where_promised": (self._inexact(percentiles, extras, sent), "is not exact"),
         }
         return [
@@ -147,6 +149,11 @@ class Slab:
         error = np.maximum(below + 1 - target, target - up_to) / len(sent)
         return ~((lower <= exact) & (exact <= upper) & (error <= bound + 1e-6)).all(axis=0)
 
+    def _beyond_choice(self, shown: Array, sent: Array) -> Array:
+        if is_binned(self._field):
+            return misses_its_error(self._field, self._study["percentiles"], shown, sent)
+        return self._beyond_statement(shown, sent)
+
     def _beyond_statement(self, shown: Array, sent: Array) -> Array:
         """The estimate is within so many places of the exact one, and the interval twice that."""
         runs, stated = len(sent), self._study["stated_error"]
@@ -170,6 +177,8 @@ class Slab:
         """Dry cells, the extremes and a listed threshold; and percentiles stay in their order."""
         held = sent.astype(percentiles.dtype)
         least, most = held.min(axis=0), held.max(axis=0)
+        if is_binned(self._field):  # whose extremes are only within its error
+            least, most = extras[:2, 0] if len(extras) else percentiles[[0, -1], 0]
         rising = np.vstack([least, percentiles[:, 0], most])
         wrong = (rising[1:] < rising[:-1]).any(axis=0)
         wrong |= ~sent.any(axis=0) & percentiles[:, :3].any(axis=(0, 1))
@@ -217,7 +226,7 @@ def stated_error(history: History) -> Iterator[str]:
 
 
 def chosen_error(history: History) -> Iterator[str]:
-    """If a study states its error, every cell keeps that error in every answer."""
+    """If a study or a field states its error, every cell keeps that error in every answer."""
     yield from (how for promise, how in _flaws(history) if promise == "chosen_error")
     runs, planned = len(history.final["manifest"]), history.final["run_count"]
     if history.final["study"]["stated_error"] and runs != planned:

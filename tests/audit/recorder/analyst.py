@@ -97,7 +97,7 @@ class Analyst:
     def _read_values(
         self, ask: Ask, field: str, places: tuple[int, int], epoch: Optional[int], count: int
     ) -> None:
-        """They are too many to record, so each step has their digest."""
+        """Exact ones are too many to record, so each step has their digest."""
         cells, asked = self._cells(field, count), time.time()
         try:
             route = f"values/{field}?runs={places[0]}:{places[1]}&{where(cells, epoch)}"
@@ -108,8 +108,12 @@ class Analyst:
         steps = self._fields[field]["steps"]
         size = len(values) // (places[1] - places[0]) // steps
         rows = [values[first : first + size] for first in range(0, len(values), size)]
-        digests = [digest_of_bytes(b"".join(rows[step::steps])) for step in range(steps)]
-        reading = {"field": field, "places": places, "ids": header["run_ids"], "digests": digests}
+        by_step = [b"".join(rows[step::steps]) for step in range(steps)]
+        reading = {"field": field, "places": places, "ids": header["run_ids"]}
+        if self._fields[field]["absolute_error"]:
+            reading["values"] = [base64.b64encode(each).decode() for each in by_step]
+        else:
+            reading["digests"] = list(map(digest_of_bytes, by_step))
         record_answer(self._log, header, asked=asked, pinned=epoch, cells=cells, kept=reading)
 
     def _cells(self, field: str, count: int) -> tuple[int, int, int]:

@@ -15,7 +15,7 @@ from typing import Any
 
 from audit.recorder.events import Log
 from audit.recorder.ranks import Ranks
-from audit.recorder.values import POISON, salt_of, values_of
+from audit.recorder.values import FLOOD, POISON, footprint_of, salt_of, values_of
 
 STATUSES = ("counted", "bad-input", "refused", "abandoned", "unknown", "failed")
 # With twelve, most of them send to a single server rank, and hear nothing from any other.
@@ -84,7 +84,7 @@ def die() -> None:
 
 class Attempt:
     def __init__(self, log: Log, plan: str, cells: int) -> None:
-        self._log, self._plan, self._cells = log, plan, cells
+        self._log, self._plan = log, plan
         self._library = load_library()
         self._ranks = Ranks(random.choice(RANK_COUNTS))
         self._handles = [c_void_p() for _ in range(self._ranks.size)]
@@ -96,6 +96,8 @@ class Attempt:
             "run": int(os.environ["QUORRA_RUN"]),
             "claim": int(os.environ.get("QUORRA_ATTEMPT", 0)),
         }
+        self._is_flood = FLOOD in Path(os.environ["QUORRA_DIR"], "study.toml").read_text()
+        self._reached = footprint_of(self._who["run"], cells) if self._is_flood else range(cells)
 
     def play(self, seconds: float) -> bool:
         """Returns whether the run was acknowledged."""
@@ -115,7 +117,7 @@ class Attempt:
         options = Options(ctypes.sizeof(Options), run=-1, memory_bytes=self._plan == "spilling")
 
         def attach(rank: int) -> int:
-            ids = array("q", range(rank, self._cells, self._ranks.size))
+            ids = array("q", self._reached[rank :: self._ranks.size])
             group, handle = ctypes.byref(self._ranks.groups[rank]), ctypes.byref(
                 self._handles[rank]
             )
@@ -144,6 +146,8 @@ class Attempt:
                 if step >= self._library.quorra_field_steps(self._handle, field):
                     continue
                 values = self._values(field, step)
+                if self._is_flood:
+                    values = values[self._reached.start : self._reached.stop]
                 if self._plan == "sends-nan" and step == steps - 1:
                     # Another cell each time: the same bad input twice rightly ends a run.
                     values[-self._who["attempt"] % len(values)] = NAN

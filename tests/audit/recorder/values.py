@@ -12,6 +12,8 @@ SWEPT_FIELD = "swept"
 GATE_FIELD = "gate"
 # It is all noise, so its true percentiles are known.
 NOISE_FIELD, NOISE_WIDTH = "noise", 2**32
+# Fields whose names begin so are a few metres deep, and are 0 outside a run's footprint.
+FLOOD = "flood_"
 INPUTS = ("inflow", "roughness")
 Stretch = Callable[[Sequence[int]], list[float]]
 
@@ -46,7 +48,25 @@ def sends_floats(salt: str) -> bool:
     return random.Random(salt).random() < 0.5
 
 
+def footprint_of(run: int, cells: int) -> range:
+    """Of a flood. One run in three reaches only some of the cells."""
+    ends = sorted(random.Random(run).sample(range(0, cells, max(cells // 40, 1)), 2))
+    return range(*ends) if run % 3 == 2 else range(cells)
+
+
 def values_of(salt: str, field: str, step: int, cells: int) -> "array[float]":
+    if not field.startswith(FLOOD):
+        return _stretches(salt, field, step, cells)
+    # Steps come in pairs that differ little, so that their codes are sent as changes.
+    values, rise = _stretches(salt, field, step // 2, cells), 0.013 * (step % 2)
+    scale = 1e20 if random.Random(salt).randrange(50) == 0 else 2**-29  # some runs diverge
+    reached = footprint_of(int(salt.partition("/")[0]), cells)
+    inside = [v and (v * scale if abs(v) > 2e5 else v) + rise for v in values[: reached.stop]]
+    depths = [0] * reached.start + inside[reached.start :] + [0] * (cells - reached.stop)
+    return array(values.typecode, depths)
+
+
+def _stretches(salt: str, field: str, step: int, cells: int) -> "array[float]":
     """One step in three is all noise. The others have stretches longer than a shard, or shorter."""
     name = f"{salt}/{field}/{step}"
     noise = array("i", hashlib.shake_128(name.encode()).digest(4 * cells))

@@ -129,6 +129,30 @@ FIELDS = {
     },
     "server": PATIENT,
 }
+# Its steps fill a chain and begin another.
+CENTIMETRE = {"absolute_error": 0.01, "thresholds": [0], "outside": 0}
+BINNED: dict[str, Any] = {
+    "steps": 10,
+    "time": {"times": list(range(10))},
+    "fields": {"flood_depth": CENTIMETRE | {"moments": True}},
+    "server": PATIENT,
+}
+MIXED = BINNED | {
+    "fields": {
+        **BINNED["fields"],
+        "flood_speed": CENTIMETRE
+        | {"precision": "float64", "relative_error": 0.005, "confirm_relative_error": True},
+        "flood_load": {"outside": 0, "steps": 2},
+        "flood_kept": CENTIMETRE | {"steps": 2, "keep_values": True},
+        "peak": {"derive": "peak", "from": "flood_depth"},
+        "arrival": {
+            "derive": "arrival_time",
+            "from": "flood_depth",
+            "above": 0,
+            "absolute_error": 0.25,
+        },
+    }
+}
 
 LAYOUTS = {
     "six": Layout({}, 2, GENERAL),
@@ -141,6 +165,9 @@ LAYOUTS = {
     "sweep": Layout(merged(STATED, SWEPT) | {"server": PATIENT}, 2, [*WHILE_LATE, *OF_DISKS]),
     "fields": Layout(FIELDS, 2, [*WHILE_LATE, *OF_DISKS, *KEPT_FAULTS, "storm_while_shards_move"]),
     "stated-fields": Layout(merged(STATED, SHUFFLED) | FIELDS, 2, [*WHILE_LATE, *OF_DISKS]),
+    "binned": Layout(BINNED, 2, [*GENERAL, *WHILE_LATE]),
+    "mixed": Layout(MIXED, 2, [*GENERAL, *WHILE_LATE, *KEPT_FAULTS]),
+    "relayed": Layout(merged(BINNED, {"server": {"relay_port": 7000}}), 2, GENERAL),
     "launched": Layout(
         merged(STATED, {"runs": {"concurrency": 8, "order": "shuffled", "window": 12}}),
         2,
