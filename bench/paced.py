@@ -89,6 +89,7 @@ class _Reading:
     runs: int
     cpu_s: dict[str, float]  # by role
     totals: dict[str, int]
+    checkpoint_cpu_s: float  # of the threads that write, read and store checkpoints
 
 
 def _cpu_s_by_role(study: Study) -> dict[str, float]:
@@ -107,6 +108,7 @@ def _window(before: _Reading, after: _Reading, solvers: _Solvers, seconds: int) 
         "kept_pace": abs(runs - seconds) <= 1,
         "cpu_s_per_run": _spent(before.cpu_s, after.cpu_s, runs),
         "checkpoints": after.totals["checkpoints"] - before.totals["checkpoints"],
+        "checkpoint_cpu_s_per_run": (after.checkpoint_cpu_s - before.checkpoint_cpu_s) / runs,
         "ack_p50_s": percentile(solvers.ack_times[before.runs : after.runs], 50),
         "ack_max_s": percentile(solvers.ack_times[before.runs : after.runs], 100),
     }
@@ -131,7 +133,8 @@ def _play(study: Study, workload: Paced, solvers: _Solvers) -> tuple[list[Figure
     timetable = Timetable(*size, solvers.start, solvers.counted)
 
     def read() -> _Reading:
-        return _Reading(solvers.counted(), _cpu_s_by_role(study), study.rank_totals())
+        checkpoints = study.meter.rank_cpu_s_by_thread().get("checkpoint", 0)
+        return _Reading(solvers.counted(), _cpu_s_by_role(study), study.rank_totals(), checkpoints)
 
     # The first window also pays for all before it, such as the first touch of staging's pages.
     start = read()
@@ -154,6 +157,7 @@ def _play(study: Study, workload: Paced, solvers: _Solvers) -> tuple[list[Figure
     return windows, {
         "wire_bytes_per_value": received / ((after.runs - warm.runs) * workload.values_per_run),
         "checkpoints_per_run": after.totals["checkpoints"] / after.runs,
+        "checkpoint_cpu_s_per_run": after.checkpoint_cpu_s / after.runs,
     }
 
 
@@ -176,7 +180,7 @@ def _time_quorra(workload: Paced) -> Figures:
         solvers = _Solvers(study)
         windows, figures = _play(study, workload, solvers)
         solvers.dismiss()
-        time.sleep(_IDLE_S / 2)
+        study.wait_until_idle()
         idle = _cores_over(study, _IDLE_S)
         peak_bytes = max(use.peak_bytes for use in study.meter.usages("rank"))
         checked = study.check(solvers.acknowledged)
@@ -186,6 +190,9 @@ def _time_quorra(workload: Paced) -> Figures:
         role: sum(w * window["cpu_s_per_run"][role] for w, window in zip(weights, windows))
         for role in idle
     }
+    # A window has only a few checkpoints, by chance, and they are half of a binned field's cost.
+    in_windows = np.dot(weights, [window["checkpoint_cpu_s_per_run"] for window in windows])
+    cores["rank"] += figures["checkpoint_cpu_s_per_run"] - float(in_windows)
     acks = [solvers.ack_times[slice(*window["runs"])] for window in windows]
     return {
         "windows": [{**window, "weight": weight} for window, weight in zip(windows, weights)],

@@ -120,6 +120,18 @@ class Meter:
                 totals[self._nodes[process][0]] += usage.cpu_s
         return dict(totals)
 
+    def rank_cpu_s_by_thread(self) -> dict[str, float]:
+        """By the threads' names, in the ranks that are still running."""
+        totals: dict[str, float] = defaultdict(float)
+        with self._lock:
+            ranks = [process for process, (role, _) in self._nodes.items() if role == "rank"]
+        for rank in ranks:
+            with contextlib.suppress(psutil.Error):
+                for thread in rank.threads():
+                    name = "loop" if thread.id == rank.pid else psutil.Process(thread.id).name()
+                    totals[name] += thread.user_time + thread.system_time
+        return dict(totals)
+
     def total(self) -> Usage:
         """Its peak is the sum of each process's own peak."""
         usages = self.usages()
