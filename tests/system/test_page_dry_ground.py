@@ -127,7 +127,7 @@ def test_dry_ground_is_never_a_level(make_cluster: MakeCluster, page: Browser, m
     rows = page.rows("cell-body")
     assert ["p50", "dry", "dry"] in rows
     assert any(re.fullmatch(r"dry to 10\S+|10\S+ to dry", row[-1]) for row in rows)
-    name = f"test-epoch{cluster.status()['epoch']}-eta-{SHORE}.csv"
+    name = f"test-new-epoch{cluster.status()['epoch']}-eta-{SHORE}.csv"
     (page.downloads / name).unlink(missing_ok=True)
     lines = page.saved("#cell-save", name).decode().splitlines()
     assert sum(line.endswith(",dry,dry,dry") for line in lines) == 48

@@ -17,6 +17,7 @@ constexpr uint64_t kSeriesInPart = 1 << 18;
 // Each sampled series of a binned field takes a read of every record in its shard's log. So only
 // about so many are measured: for a verdict, and for a glance with a stride.
 constexpr double kSeriesForVerdict = 2048, kSeriesForGlance = 256;
+constexpr double kMostSlabsExamined = 8192;  // of one field, as in a long series of few cells
 
 Json summary_json(const estimator::AccuracySummary& summary) {
   Json percentiles = Json::array();
@@ -195,7 +196,9 @@ class AccuracyQuery final : public Query {
     const uint64_t period =
         estimator::binned::kept_cells_of(study::binned_spec(layout_, field)).period();
     const double sampled = double(layout_.place_of(index).cells) * field.steps / double(period);
-    return (stride_ == 1 ? kSeriesForVerdict : kSeriesForGlance) / sampled;
+    const double slabs = double(layout_.shards()) * field.steps;
+    return std::min((stride_ == 1 ? kSeriesForVerdict : kSeriesForGlance) / sampled,
+                    kMostSlabsExamined / slabs);
   }
 
   // Empty if no such field has a sampled series.
