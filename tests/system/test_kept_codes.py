@@ -1,4 +1,4 @@
-"""A field with `keep_values` and `absolute_error` keeps its codes, and does all that kept values do.
+"""A field with `keep_values` and `absolute_error` keeps codes, which do all that kept values do.
 
 Each test gives the same numbers to a second field, which keeps its exact values."""
 
@@ -98,7 +98,7 @@ def test_a_change_from_the_baseline_is_within_twice_the_error(make_cluster: Make
     values = floods()[:40, :, :CELLS]
     values[7] = values[9]  # a change of 1e20 would be rounded by more
     values[values == 0] = np.nan
-    changes = {"scenarios": {"low": {}, "high": {}}}
+    changes: dict[str, Any] = {"scenarios": {"low": {}, "high": {}}}
     cluster = make_cluster(twins(changes, compare_with="low", missing=-9999, units="m")).up()
     send_twice(cluster, values, range(40))
     compare(cluster, "p5,p50,max", "exceed:0.7071", ERROR, scenario="high")

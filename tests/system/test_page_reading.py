@@ -75,8 +75,9 @@ def test_a_new_viewer_can_read_every_figure(make_cluster: MakeCluster, page: Bro
     page.open(link + "#field=depth&quantity=exceedance&threshold=1.95")
     (left, right), (top, bottom) = page.plot()
     finger = [{"x": (left + right) // 2, "y": (top + bottom) // 2}]
-    for touch in ({"type": "touchStart", "touchPoints": finger}, {"type": "touchEnd"}):
-        page.driver.execute_cdp_cmd("Input.dispatchTouchEvent", {"touchPoints": [], **touch})
+    for kind, points in (("touchStart", finger), ("touchEnd", [])):
+        touch = {"type": kind, "touchPoints": points}
+        page.driver.execute_cdp_cmd("Input.dispatchTouchEvent", touch)
     page.wait_for_text("cell-body", "p50")
     assert not page.script("return document.getElementById('readout').hidden")
     assert page.text("readout").startswith("50 %")
