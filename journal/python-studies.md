@@ -15,10 +15,12 @@ Each call of the function is an ordinary attempt, made in the executor's worker,
 |---|---|
 | By position: the first call has the first runs | A new script that only adds samples is refused, and a notebook's cell that is run again counts twice. |
 | By row: a row that the study has is the same run | A second batch of a discrete input would mostly be dropped, which biases the maps in silence. |
-| **By whole batch: an earlier call's samples, whole and in order, at the start of this call's** | We chose this. It also covers a Sobol' sequence that is lengthened. Only tiny batches of discrete inputs can match by chance. |
+| By whole batch: an earlier call's samples, whole and in order, at the start of this call's | This was our first choice. But a trial of rows 5 and 6 before all 12 gave 14 runs, and sorting the samples doubled every run. |
+| **By row between batches that repeat no row, and otherwise by whole batch** | We chose this. A batch of discrete inputs nearly always repeats a row of its own before it meets another batch's. Only tiny batches can match by chance. |
 
 **One model in each map.** The servers already refuse a changed model, so the function's digest is offered as the model. It is taken from the byte code, since a function typed at a prompt has no source.
 Our first digest had only the function's own code. That missed the commonest edit, of a constant or a helper beside it, so it now follows those. It leaves out global lists and arrays, which are often scratch space and would be refused falsely.
+Later trials mixed two models through a global dictionary of settings, a bound pandas Series, and a second call that had other `cell_ids`. The digest now covers all three.
 
 ## Trials
 

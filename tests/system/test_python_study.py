@@ -73,6 +73,28 @@ def test_more_samples_are_added_and_earlier_ones_are_not_counted_again(directory
     )
 
 
+def test_samples_are_known_again_in_any_order_and_among_new_ones(directory: Path) -> None:
+    samples = qmc.Sobol(2, seed=1).random(8)
+    with study_in(directory) as study:
+        assert study.map(flood, samples[3:5]) == [0, 1]
+        runs = study.map(flood, samples)
+        assert runs == [2, 3, 4, 0, 1, 5, 6, 7]
+        assert study.map(flood, samples[:2]) == runs[:2]
+        assert study.map(flood, samples[::-1]) == runs[::-1]
+        with pytest.raises(quorra.BadInput, match="cell_ids differs"):
+            study.map(flood, samples + 1, cell_ids=np.arange(CELLS)[::-1])
+        assert_maps_of(study.maps, [*map(flood, samples)])
+
+
+def test_a_dataframes_rows_are_steps_and_a_single_step_may_be_a_grid(directory: Path) -> None:
+    depth = np.arange(16.0).reshape(4, 4)
+    fields = DEPTH | {"peak": DEPTH["depth"] | {"steps": 1}}
+    with study_in(directory, cells=4, steps=4, fields=fields) as study:
+        study.map(lambda _: {"depth": pandas.DataFrame(depth), "peak": depth[:2, :2]}, [[1]])
+        assert_maps_of(study.maps, [depth])
+        assert_maps_of(study.maps, [depth[:2, :2]], "peak")
+
+
 def test_named_inputs_keep_their_types_and_repeated_rows_each_count(directory: Path) -> None:
     def steps(gates: int, soil: str, rain: float) -> Iterator[dict[str, Array]]:
         assert (type(gates), type(soil), type(rain)) == (int, str, float)
@@ -148,7 +170,7 @@ def test_a_broken_or_changed_function_is_stopped_early(directory: Path) -> None:
 
         with pytest.raises(quorra.BadInput, match="differs from the one whose runs have counted"):
             study.map(lambda x: flood(x)[2], samples[:3] + 1)
-        assert study.map(lambda x: flood(x)[-2], samples[:1], same_model=True) == [40]
+        assert study.map(lambda x: flood(x)[-2], samples[:1] + 1, same_model=True) == [40]
         assert_maps_of(study.maps, [flood(x)[1] for x in (*samples, samples[0])])
 
 
@@ -198,6 +220,20 @@ def test_a_function_is_known_by_its_code_and_what_is_bound_to_it() -> None:
         scaled(2.5),
     ]
     assert len({*map(digest_of, functions)}) == len(functions)
+
+
+def test_a_function_is_known_by_its_settings_and_its_bound_tables() -> None:
+    settings = {"roughness": 0.03}
+
+    def model(bed: Any) -> Any:
+        return bed * settings["roughness"]
+
+    before = digest_of(model)
+    settings["roughness"] = 0.04
+    assert digest_of(model) != before
+    for kind in pandas.Series, pandas.DataFrame, xarray.DataArray:
+        beds = [0, 1], [0, 1], [0, 2], ["clay"], ["sand"]
+        assert len({digest_of(functools.partial(model, kind(bed))) for bed in beds}) == 4
 
 
 def test_the_guides_example_prints_the_exact_percentile_to_a_centimetre(tmp_path: Path) -> None:

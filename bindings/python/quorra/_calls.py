@@ -42,7 +42,11 @@ def _by_field(run: Run, result: Any) -> Mapping[str, Any]:
 def _steps(run: Run, result: Any, cell_axes: int) -> Iterator[dict[str, Any]]:
     fields = {}
     for name, values in _by_field(run, result).items():
-        one_step = name in run.fields and run.steps_of(name) == 1 and np.ndim(values) <= cell_axes
-        fields[name] = [values] if one_step or np.ndim(values) == 0 else values
+        if hasattr(values, "columns"):  # a DataFrame, whose index would choose a column
+            values = values.to_numpy()
+        axes = np.ndim(values)
+        is_single = name in run.fields and run.steps_of(name) == 1
+        is_one_step = axes == 0 or (is_single and (axes <= cell_axes or len(values) != 1))
+        fields[name] = [values] if is_one_step else values
     for step in range(max(map(len, fields.values()), default=0)):
         yield {name: values[step] for name, values in fields.items() if step < len(values)}

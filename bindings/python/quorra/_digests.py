@@ -8,23 +8,29 @@ import hashlib
 import inspect
 from pathlib import Path
 from types import CodeType, FunctionType
-from typing import Any, Callable, Iterator
+from typing import Any, Iterator
 
 import numpy as np
 
 _PLAIN = int, float, complex, str, bytes, np.generic, Path
 
 
-def digest_of(function: Callable[..., Any]) -> str:
-    """Of its code, its bound arguments, and the numbers, texts and functions of its own module that
-    it names. Comments make no difference, and nor does starting the program again."""
-    return hashlib.sha256(repr(_described(function, set())).encode()).hexdigest()[:16]
+def digest_of(value: Any) -> str:
+    """A function's is of its code, its bound arguments, and the numbers, texts, settings and
+    functions of its own module that it names. Comments and a new start make no difference."""
+    return hashlib.sha256(repr(_described(value, set())).encode()).hexdigest()[:16]
 
 
 def _globals_read(code: CodeType) -> Iterator[str]:
     yield from (each.argval for each in dis.get_instructions(code) if each.opname == "LOAD_GLOBAL")
     for inner in filter(inspect.iscode, code.co_consts):
         yield from _globals_read(inner)
+
+
+def _is_settings(value: Any) -> bool:
+    """A dictionary of named numbers and texts. A cache has other keys, or begins empty."""
+    items = value.items() if isinstance(value, dict) else ()
+    return bool(items) and all(isinstance(k, str) and isinstance(v, _PLAIN) for k, v in items)
 
 
 def _named_by(function: FunctionType) -> list[Any]:
@@ -35,6 +41,7 @@ def _named_by(function: FunctionType) -> list[Any]:
         value
         for value in values
         if isinstance(value, (*_PLAIN, tuple))
+        or _is_settings(value)
         or (inspect.isfunction(value) and value.__module__ == function.__module__)
     ]
 
@@ -42,8 +49,11 @@ def _named_by(function: FunctionType) -> list[Any]:
 def _described(value: Any, seen: set[FunctionType]) -> Any:
     if isinstance(value, _PLAIN):
         return repr(value)
-    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
-        return value.shape, hashlib.sha256(value.tobytes()).hexdigest()
+    if hasattr(type(value), "__array__"):  # as pandas' and xarray's objects have too
+        array = np.asarray(value)
+        if array.dtype.hasobject:
+            return _described(array.tolist(), seen)
+        return array.shape, hashlib.sha256(array.tobytes()).hexdigest()
     if isinstance(value, (list, tuple)):
         return [_described(each, seen) for each in value]
     if isinstance(value, (dict, set, frozenset)):

@@ -27,6 +27,10 @@ def _plain(value: Any, name: str, row: int) -> int | float | str:
     )
 
 
+def _all_differ(rows: list[Row]) -> bool:
+    return len(set(map(tuple, rows))) == len(rows)
+
+
 @dataclass(frozen=True)
 class Samples:
     """One row of inputs for each run. `by_name` says how the function takes them."""
@@ -90,8 +94,11 @@ class Table:
         return Table(**json.loads(file.read_text())) if file.exists() else Table()
 
     def runs_of(self, samples: Samples) -> list[int]:
-        """The samples' run ids. Whole earlier batches at their start keep theirs, and the rest are
-        added. Single rows are never matched, since a discrete input repeats by chance."""
+        """The samples' run ids. Those that the table has keep theirs, and the rest are added.
+
+        A batch that repeats a row has discrete inputs, which also meet other batches' by chance.
+        So it is matched only as a whole, at the start of the samples.
+        """
         self.names = self.names or samples.names
         if sorted(samples.names) != sorted(self.names):
             raise BadInput(
@@ -104,11 +111,24 @@ class Table:
         for first, count in self.batches:
             if rows[len(runs) : len(runs) + count] == self.rows[first : first + count]:
                 runs += range(first, first + count)
-        if new := rows[len(runs) :]:
-            self.batches.append([len(self.rows), len(new)])
-            runs += range(len(self.rows), len(self.rows) + len(new))
-            self.rows += new
+        known = self._runs_by_row() if _all_differ(rows) else {}
+        first_new = len(self.rows)
+        for row in rows[len(runs) :]:
+            runs.append(known.get(tuple(row), len(self.rows)))
+            if runs[-1] == len(self.rows):
+                self.rows.append(row)
+        if len(self.rows) > first_new:
+            self.batches.append([first_new, len(self.rows) - first_new])
         return runs
+
+    def _runs_by_row(self) -> dict[tuple[Any, ...], int]:
+        """The first run with each row, among the batches that repeat none."""
+        return {
+            tuple(self.rows[run]): run
+            for first, count in reversed(self.batches)
+            if _all_differ(self.rows[first : first + count])
+            for run in range(first, first + count)
+        }
 
     def text_columns(self) -> list[str]:
         columns = zip(self.names, zip(*self.rows))

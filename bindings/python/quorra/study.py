@@ -91,10 +91,10 @@ class Study:
         # A function that is refused must add no runs, since the study would wait for them.
         self._define(before if before.rows else table)
         api = Api.of_directory(self.directory, None)
-        _offer(api, function, same_model)
-        self._define(table)
         if cell_ids is None:
             cell_ids = self._keys.get("cells", self._keys.get("nodes"))
+        _offer(api, function, cell_ids, same_model)
+        self._define(table)
         call = Call(self.directory, function, cell_ids)
         attempts = _Attempts(api, executor or _Here(), self._keys["runs"].get("stop_early", True))
         attempts.make(call, given, runs)
@@ -164,11 +164,14 @@ class Study:
         self._given = table
 
 
-def _offer(api: Api, function: Callable[..., Any], same_model: bool) -> None:
-    parts = {"the function": digest_of(function)}
-    if api.json("/v1/models", {"parts": parts, "same": same_model})["parts"] != parts:
+def _offer(api: Api, function: Callable[..., Any], cell_ids: Any, same_model: bool) -> None:
+    ids = np.arange(cell_ids) if np.ndim(cell_ids) == 0 else np.ravel(cell_ids)
+    parts = {"the function": digest_of(function), "cell_ids": digest_of(ids.astype(np.int64))}
+    counted = api.json("/v1/models", {"parts": parts, "same": same_model})["parts"]
+    if counted != parts:
+        what = "function" if counted.get("cell_ids") == parts["cell_ids"] else "call's cell_ids"
         raise BadInput(
-            "this function differs from the one whose runs have counted, so no run was started.\n"
+            f"this {what} differs from the one whose runs have counted, so no run was started.\n"
             "  A map must hold the runs of one model. Give the Study a new directory, or, if the "
             "change alters no result, call map with same_model=True."
         )
