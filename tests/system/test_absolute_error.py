@@ -137,3 +137,25 @@ def test_each_scenario_has_its_own_maps_beside_a_field_of_another_kind(
         check(own, runs)
         right = exact(runs.max(axis=1), maps.percentile.values)
         np.testing.assert_array_equal(own.peak.values.reshape(right.shape), right)
+
+
+def test_a_late_arrival_is_not_taken_for_never(make_cluster: MakeCluster) -> None:
+    """The bin of the last step's time reaches beyond the number that stands for never."""
+    errors = {"absolute_error": 1, "relative_error": 0.2, "confirm_relative_error": True}
+    fields = {
+        "depth": {},
+        "arrival": {"derive": "arrival_time", "from": "depth", "above": 0.5, **errors},
+    }
+    changes: dict[str, Any] = {
+        "cells": 1,
+        "time": {"start": 1000, "step": 10},
+        "runs": {"count": 4},
+    }
+    cluster = make_cluster(changes | {"fields": fields}).up()
+    values = np.zeros((4, cluster.study["steps"], 1))
+    values[1:, -1] = 1
+    send_runs(cluster, values)
+    asked = {"statistics": "p50,max,exceed:1e9", "planes": "estimate,lower,upper"}
+    median, latest, never = Viewer(cluster).maps("arrival", **asked)[1].reshape(3, 3)
+    assert median[1] <= 1025 <= median[2] <= 1030 and (latest == np.inf).all()
+    assert (never == 0.25).all()

@@ -50,8 +50,8 @@ export function firstChoice(study, surfaces) {
   const plain = study.fields.find(({ place, derived }) => place === "mesh" && !derived);
   // A total has no map to show.
   const withRates = study.fields.filter(({ periods, cells }) => periods.length > 0 && cells > 1);
-  const rated =
-    withRates.find(isDepth) ?? withRates.find((one) => !one.low_is_worse) ?? withRates[0];
+  const highs = withRates.filter((one) => !one.low_is_worse);
+  const rated = highs.find(isDepth) ?? highs[0] ?? withRates[0];
   const { sets, return_periods: periods } = study.weighting;
   const field = fieldNamed(study, given.get("field")) ?? rated ?? plain ?? study.fields[0];
   const view = firstView(field, surfaces);
