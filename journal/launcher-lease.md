@@ -41,6 +41,23 @@ The second signal is now held back until the other hosts have been told.
 We considered treating `kill -9` of the command as a stop, if its host lived on. But a login node's watchdog and the kernel's killer of large processes send the same signal, and those are losses.
 A user's own `quorra run` takes the lease from a stand-in at any time, so the same command still resumes a study however it was stopped. The host where the command was killed never stands in for it, so a study on one host behaves as before.
 
+## Trials under load
+
+Three hosts ran 100,000 cells, six runs at a time, on three cores of a busy machine. Each host had its own namespaces, once with a shared directory and once with separate ones.
+Each trial ended with a check that every acknowledged run was in the maps once, and that sampled maxima were right.
+
+| Fault | The longest time without an acknowledgment |
+|---|---|
+| The launcher's host is switched off | 18 and 22 s. It was 14 s in a trial on loopback. |
+| Each host is shut down and booted in turn | 15 s for the launcher's host, and up to 7 s for another |
+| All hosts reboot at once, twice | 21 to 29 s, including the boot lines |
+| Clocks jump an hour either way, on one host, on two, or on all | Up to 1.6 s. Nodes were then killed, and the study was stopped and resumed an hour earlier. |
+
+The clocks were shifted by a preloaded library, so files' times and etcd's clock stayed true.
+
+The trials changed three things. A shutdown's SIGTERM stopped the whole study, as Ctrl-C does. After a reboot of all hosts, the boot line of the first started nothing, because its `quorra run` had ended,
+and the other two could not serve without its rank. And a new leader began to count the silence only when it was first asked, which could be 10 s late.
+
 ## What it does not cover
 
 - Slurm ends a job whose batch node fails, even with `--no-kill`, so servers that all belong to one allocation go with it.

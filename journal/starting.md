@@ -42,6 +42,30 @@ the servers only if that mode is still its own. If it took them from another hos
 A reader's mode has the next version, and not the time. Otherwise a host that had missed a start, and was cut off, would take the study from its `quorra run` with an export.
 The price is that a reader on a host that has missed a whole start and stop cannot call the others up with `quorra boot`. `quorra up` still can.
 
+## How long a start takes
+
+`quorra up` of a tiny study took 2.6 s, nearly all of it asleep, and `quorra run` of 20 trivial runs took 3.5 s. We lined up the nodes' logs, and traced the command. No timeout that decides a failure was changed.
+
+| Wait | How long | Mend |
+|---|---|---|
+| The standby registered in etcd just after the new leader had read the list, and the leader read it again only 2 s later. The command waits to see every node. | 1.9 s in the trace that found it | In its first seconds, a leader reads the list every 40 ms until it has all the coordinators. |
+| A sole member of etcd waits out an election timeout when it restarts. | 0.6 to 1.0 s with a timeout of 500 ms; 0.45 to 0.63 s with 250; 0.36 to 0.53 s with 100 | 100 ms. It has nobody to lose an election to, and its idle cost stayed under 3 ms a second, because its timers have 50 ms of slack. |
+| Ranks had backed off to calling every 200 ms by the time of the election. | 0.15 to 0.3 s, now about 0.04 s | They call every 30 ms in their first second. |
+| The final report sampled the maps in 64 requests, one after another. | 0.45 s | A small mesh takes one request. |
+| Each of a command's nine clients derived the study's certificate, and called the standby before the leader. | `run` went from about 2.0 s to 1.7 s | A process remembers both. |
+
+These are the medians of five alternate trials, on three cores of a machine with a load of over 100, and with the directory in memory. The last row of the table came later.
+
+| | Before | After |
+|---|---|---|
+| `up`, of a new study | 2.64 s | 0.58 s |
+| `up`, of a stopped one | 1.49 s | 0.82 s |
+| `down` | 0.22 s | 0.21 s |
+| `run` | 3.50 s | 2.03 s |
+
+On that machine's overloaded disk, the same trials of `up` took from 0.9 to 5.2 s, since a start makes about 80 syncs in turn. What is left of `run` is mostly processor time:
+about 3 s in all, of which a sixth is OpenSSL's and a tenth the dynamic loader's.
+
 ## What is left
 
 - An old invitation given for a directory that has already joined is not tried. The host waits for the others, as after a reboot.

@@ -194,6 +194,7 @@ void ApiClient::find_leader() {
   const std::string missed = leads_ || leader == silent.end() ? "" : *leader;
   if (std::exchange(missed_leader_, missed) != missed) turned_away_since_.reset();
   if (!answered) throw ApiError(0, trouble);
+  if (leads_) access_.note_leader(url_);
 }
 
 // Solvers and ranks call the leader on another port, and may have no trouble. A standby cannot

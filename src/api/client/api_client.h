@@ -19,6 +19,7 @@ struct ApiAccess {
   std::function<std::vector<std::string>()> urls;
   std::string secret;
   std::string authority;  // in PEM: the only certificate to trust
+  std::function<void(const std::string& url)> note_leader = [](const std::string&) {};
 };
 
 // `status` is the HTTP status, or 0 if no coordinator answered, or kBadAnswer.

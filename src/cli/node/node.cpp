@@ -221,11 +221,19 @@ void Node::run(OsLoop& loop, Task before_stop, const Task& on_stopped) {
   stop_event.async_wait(stop_event.wait_read, running.guard([&](boost::system::error_code) {
     if (!before_stop) return loop.stop();
     before_stop();
-    loop.after(kLastMoment, [&loop] { loop.stop(); });
+    loop.after(study_stops() ? kLastMoment / 4 : kLastMoment, [&loop] { loop.stop(); });
   }));
   loop.run();
   if (on_stopped) on_stopped();
   loop.finish_work();
+}
+
+// Then nobody is waiting to take this node's place.
+bool Node::study_stops() {
+  const std::unique_lock lock(roster_mutex_, std::try_to_lock);
+  if (!lock) return false;
+  roster_.map().refresh(cluster::Roster::kModeKey);
+  return roster_.mode().kind == cluster::ServerMode::Kind::kDown;
 }
 
 void Node::keep_house(const std::stop_token& stop) {

@@ -66,6 +66,7 @@ class Node {
   bool keeps_data() const;
   bool follows_the_roster() const;
   bool abandoned();
+  bool study_stops();
   bool is_outdated();
 
   study::StudyDirectory directory_;
