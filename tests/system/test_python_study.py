@@ -171,7 +171,7 @@ def test_a_broken_or_changed_function_is_stopped_early(directory: Path) -> None:
         with pytest.raises(quorra.BadInput, match="differs from the one whose runs have counted"):
             study.map(lambda x: flood(x)[2], samples[:3] + 1)
         assert study.map(lambda x: flood(x)[-2], samples[:1] + 1, same_model=True) == [40]
-        assert_maps_of(study.maps, [flood(x)[1] for x in (*samples, samples[0])])
+        assert_maps_of(study.maps, [flood(x)[1] for x in (*samples, samples[0] + 1)])
 
 
 def test_a_refused_key_can_be_mended_in_the_same_directory(directory: Path) -> None:
