@@ -17,3 +17,5 @@ A rank renews the index once it has written 128 MiB, at most once a second. Such
 although they had been synced. So a shared file's length is taken before any shard's segments, and only from appends that are complete.
 
 **What the simulation found.** A rank that had given up all its shards kept its index for good, in 39 of the first 423 seeds. Seven seeds in ten now renew the index once a second.
+Seed 3121 then lost a shard. A scan that meets an unreadable header passes over the rest of that disk block, and a sound record began there. The running rank knew of that record and relied on it,
+but its index left out the whole damaged file. The index now lists the sound segments of such a file as hints, and a start checks each one that its scan has missed.

@@ -32,12 +32,22 @@ FileIndex FileIndex::take(Volume& volume) try {
   return {};  // whatever is wrong with the disk, the files that matter will meet it
 }
 
+const FileIndex::Entry* FileIndex::entry_of(const std::string& name) const {
+  const auto entry = std::ranges::lower_bound(entries_, name, {}, &Entry::name);
+  return entry == entries_.end() || entry->name != name ? nullptr : &*entry;
+}
+
+bool FileIndex::has_header(const File& file, const Place& place) const {
+  std::byte found[SegmentHeader::kBytes];
+  file.read(place.offset, found);
+  return encode(parse_header(study_id_, found)) == encode(place.header);
+}
+
 std::optional<Scan> FileIndex::find(const std::string& name, const std::shared_ptr<File>& file,
                                     const InterestIn& interest) const try {
-  const auto entry = std::ranges::lower_bound(entries_, name, {}, &Entry::name);
-  if (entry == entries_.end() || entry->name != name) return std::nullopt;
+  const Entry* entry = entry_of(name);
   // Without a segment, the file would be removed unread.
-  if (entry->places.empty() || entry->bytes > file->size()) return std::nullopt;
+  if (!entry || entry->places.empty() || entry->bytes > file->size()) return std::nullopt;
   Scan scan{.file_bytes = entry->bytes};
   for (const auto& [offset, header] : entry->places) {
     if (interest(header, offset) != Interest::kCheck ||
@@ -48,15 +58,34 @@ std::optional<Scan> FileIndex::find(const std::string& name, const std::shared_p
   if (entry->version == file->version()) return scan;
   if (entry->bytes == file->size()) return std::nullopt;
   // It has grown, so only its contents can tell whether it is still the same file.
-  const Place last = std::ranges::max(entry->places, {}, &Place::offset);
-  std::byte found[SegmentHeader::kBytes];
-  file->read(last.offset, found);
-  if (encode(parse_header(study_id_, found)) != encode(last.header)) return std::nullopt;
+  if (!has_header(*file, std::ranges::max(entry->places, {}, &Place::offset))) return std::nullopt;
   return scan;
 } catch (const CorruptData&) {
   return std::nullopt;
 } catch (const DiskFault&) {
   return std::nullopt;
+}
+
+void FileIndex::add_missed(const std::string& name, const std::shared_ptr<File>& file,
+                           const InterestIn& interest, Scan& scan) const {
+  const Entry* entry = entry_of(name);
+  if (!entry || !scan.has_gaps) return;
+  std::set<uint64_t> found;
+  for (const SegmentPtr& segment : scan.sound) found.insert(segment->offset());
+  for (const Place& place : entry->places) {
+    try {
+      const auto& [offset, header] = place;
+      if (!found.insert(offset).second || offset >= scan.file_bytes || !has_header(*file, place) ||
+          header.total_bytes() > scan.file_bytes - offset ||
+          interest(header, offset) != Interest::kCheck) {
+        continue;
+      }
+      const auto segment = std::make_shared<StoredSegment>(file, name, offset, header, study_id_);
+      if (segment->verify()) scan.sound.push_back(segment);
+    } catch (const CorruptData&) {
+      continue;  // it is in the gap
+    }
+  }
 }
 
 void FileIndex::Listing::write() const {

@@ -18,7 +18,7 @@ class FileIndex {
   // A rank's files at one moment. It stays true however they are appended to afterwards.
   struct Listing {
     struct Prefix {
-      uint64_t bytes = 0;
+      uint64_t bytes = 0;  // 0 if part of the file is damaged: `segments` are then only hints
       // All that count in those first bytes. They are synced, and not known to be damaged.
       std::vector<SegmentPtr> segments;
     };
@@ -37,6 +37,10 @@ class FileIndex {
   // beyond must be read. Nothing if somebody else has changed the file, as far as that can be told.
   std::optional<Scan> find(const std::string& name, const std::shared_ptr<File>& file,
                            const InterestIn& interest) const;
+  // Adds to the scan of a whole file the listed segments that are sound, but that it could not find
+  // among parts which cannot be read.
+  void add_missed(const std::string& name, const std::shared_ptr<File>& file,
+                  const InterestIn& interest, Scan& scan) const;
 
  private:
   struct Place {
@@ -51,6 +55,10 @@ class FileIndex {
     std::vector<Place> places;
     QUORRA_FIELDS(name, version, bytes, places)
   };
+
+  const Entry* entry_of(const std::string& name) const;
+  // Throws CorruptData.
+  bool has_header(const File& file, const Place& place) const;
 
   uint64_t study_id_ = 0;
   std::vector<Entry> entries_;  // by name

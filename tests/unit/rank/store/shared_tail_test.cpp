@@ -232,6 +232,15 @@ TEST_F(SharedTailTest, AStopForgetsNoDamage) {
   EXPECT_EQ(missing(2).size(), 2);
 }
 
+TEST_F(SharedTailTest, AStartStillFindsTheRecordsBesideAHeaderThatCannotBeRead) {
+  log(1, 2);
+  disk.make_unreadable(shared_files()[0], 0, 1);
+  scrub();
+  write_index();
+  restart();
+  EXPECT_THAT(missing(2), ElementsAre(0));
+}
+
 TEST_F(SharedTailTest, ADamagedIndexCostsNothing) {
   log(1, 2);
   for (int trial = 0; trial < 200; ++trial) {
