@@ -92,6 +92,12 @@ A weighted map needs bounds that hold for the values that were sent.
 
 The deviation, the skewness and the kurtosis get a margin from the widest bin instead. Sensitivity is the histograms' own, made from the runs that have a weight.
 
+| 400 runs of 100,000 wet cells, one of them withdrawn | Kept values | Kept codes, one step | Kept codes, 8 steps |
+|---|---|---|---|
+| Bytes a value in the archives | 4.02 | 1.01 | 0.34 |
+| A map of five percentiles, CPU ns a value | 25 | 17 | 21 |
+| The same with bounds | 25 | 36 | 38 |
+
 ## Two wrong bounds
 
 **A late time looked like "never".** With a 20% error, the bin of the last step's time reached up to the number that stands for "never". Its upper bound was shown as that, and the chance of never
