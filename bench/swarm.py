@@ -8,6 +8,7 @@ that was interrupted. Give `quorra pause` first and let the runs end, so that ea
 
 import itertools
 import json
+import signal
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -94,7 +95,7 @@ def run_under_faults(study: Study, workload: Swarm, diary: Path) -> None:
             note(f"  {status['committed']} runs have counted. Killing {victim}")
             for node in status["nodes"]:
                 if node["name"] == victim and node["running"]:
-                    send_signal(node["pid"], 9)
+                    send_signal(node["pid"], signal.SIGKILL)
                     write(killed=victim)
             next_kill = time.monotonic() + workload.kill_every_s
     if running.returncode:

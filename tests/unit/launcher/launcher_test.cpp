@@ -25,6 +25,21 @@ TEST(Launcher, StartsEachRunOnceInTheSeededOrderWithinTheConcurrency) {
   EXPECT_EQ(study.most_jobs, 7);
 }
 
+TEST(Launcher, APausedStudyIsTidiedOnceNoRunAndNoOtherLauncherIsLeft) {
+  ModelStudy study({100, 7, 5});
+  study.run_for(1s);
+  study.submit(protocol::Amend{.paused = true});
+  study.run_for(5s);
+  EXPECT_EQ(study.tidyings, 0);
+  study.launcher().hear(PeerNews{.present = 1});
+  study.run_for(1min);
+  ASSERT_EQ(study.jobs(), 0);
+  EXPECT_EQ(study.tidyings, 0);
+  study.launcher().hear(PeerNews{});
+  study.run_for(1min);
+  EXPECT_EQ(study.tidyings, 1);
+}
+
 TEST(Launcher, RunsThatNeverSucceedUseUpTheirAttemptsAndTheStudyStillEnds) {
   ModelStudy study({30, 4, 3});
   study.fate = [](JobId id) { return Fate{id.run % 10 == 0 ? Fate::kCrashes : Fate::kFinishes}; };

@@ -97,6 +97,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   std::vector<JobId> nodes_doubted_for;
   std::vector<size_t> judged;  // the run counts
   size_t refused = 0;
+  size_t tidyings = 0;
   size_t most_jobs = 0;
   std::vector<double> acknowledgment_waits;
   std::function<bool(JobId)> gets_further = [](JobId) { return true; };
@@ -240,6 +241,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
   bool was_prepared(JobId id) const override { return solvers_.contains(id); }
   bool may_continue(JobId id) override { return gets_further(id); }
   void release(JobId, bool) override {}
+  std::string conclude(bool is_last) override {
+    tidyings += is_last;
+    return {};
+  }
   std::string describe_parameters(RunId) override { return {}; }
   std::string quote_log(JobId, size_t) const override { return "\nits last words"; }
 
