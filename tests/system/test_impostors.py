@@ -197,7 +197,7 @@ def test_python_refuses_a_damaged_answer_or_reads_a_whole_dataset(
     answers: dict[str, bytes] = {}
     api, viewer = Api.of_directory(study.dir, patience=0), Viewer(study)
 
-    def get(target: str) -> bytes:
+    def get(target: str, post: Any = None) -> bytes:
         if target not in answers:
             status, body = (
                 viewer.request(target) if target.isascii() and " " not in target else (0, b"")
