@@ -27,3 +27,19 @@ def test_the_reader_that_started_the_servers_waits_for_another(make_cluster: Mak
             send_signal(pid, signal.SIGCONT)
         assert export.wait(TIMEOUT_S) == 0 and waits
     assert study.status()["stopped"]
+
+
+def test_a_host_that_is_started_while_it_stops_comes_up_again(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"command": ["sleep", "600"]}})
+    running = cluster.start_run()
+    cluster.wait_until_healthy()
+    # It passes for a node that is slow to stop, and so holds up the supervisor for some seconds.
+    words = "node", "--name", "rank-0", "--dir", str(cluster.dir.resolve())
+    script = "trap '' TERM; echo; read line"
+    pipe = subprocess.PIPE
+    with subprocess.Popen(["sh", "-c", script, *words], stdin=pipe, stdout=pipe) as slow:
+        assert slow.stdout and slow.stdout.readline()
+        running.kill()
+        wait_until(lambda: not cluster.processes("coordinator"), "the host to begin stopping")
+        cluster.quorra("server", "--no-wait")
+    cluster.wait_until_healthy()
