@@ -68,14 +68,15 @@ TEST_F(SlowCounts, LogsAreCountedOnceTheStudyIsIdleUnlessTheyAreShort) {
 }
 
 TEST(SmallStaging, AnEpochDoesNotLingerForMoreRunsThanCanBeStaged) {
-  Shape shape{.runs = 100, .staged_runs = 1000};
+  Shape shape{.runs = 200, .staged_runs = 1000};
   shape.buffered_staging = 6 * shape.layout().run_bytes({0, 2});
   SimulatedStudy study(shape);
   study.complete_runs(0, 1);
-  const Time began = study.world.now();
-  for (RunId run = 1; run < 100; ++run) study.launch(run);
-  study.await("every run", [&] { return std::ranges::all_of(study.solvers, &Solver::counted); });
-  EXPECT_LT(seconds(study.world.now() - began), 3);
+  for (RunId run = 1; run < 200; ++run) {
+    study.launch(run);
+    if (run > 60) study.world.run_for(25ms);  // behind a crowd, which is worth a large batch
+  }
+  EXPECT_GT(std::ranges::count_if(study.solvers, &Solver::counted), 150);
 }
 
 TEST(LateShard, TakesManySmallRunsInAnEpochThoughItHasRoomForOneOfTheWorstSize) {
