@@ -32,7 +32,7 @@ A dry strip's section is empty.
 
 The rule is the one that the other estimators have: a checkpoint is due when the log is twice the state. Only the data can tell how large the state is, so we take the last checkpoint's size,
 but at least that of 128 runs' records. The first checkpoints thus count some hundreds of runs, and later ones more as the histograms fill.
-The prototype counted every 256 runs, whatever their size. That would rewrite a whole national domain for 256 small events. The rule has not been tuned: a longer log writes less, and makes a first map slower.
+The prototype counted every 256 runs, whatever their size. That would rewrite a whole national domain for 256 small events. A longer log writes less, and makes a first map slower, and [a longer one was tried](binned-write-path.md#what-failed).
 
 ## What memory can no longer do
 
@@ -59,9 +59,5 @@ Every run's answers passed their check. The table gives the medians, with the ra
 | Bytes written a value | 3.2 | 3.1 |
 | Acknowledgments' p99, s | 9.1 (6.8 to 10.6) | 7.5 (7.3 to 7.9) |
 
-The servers are 2.2 times as fast, where the aim is 3. The library takes 1.8 times the CPU, although the kernel alone encodes in about 1 ns a value, and memory has hardly fallen. Neither has been profiled.
+The servers are 2.2 times as fast, where the aim is 3. The library takes 1.8 times the CPU, although the kernel alone encodes in about 1 ns a value, and memory has hardly fallen. [Profiling](binned-write-path.md) came later.
 The binned study committed its runs in only 32 to 34 epochs, against 212, so staging and records of over a hundred runs are the first suspect for the memory.
-
-## Not done yet
-
-- A start still checks every file.

@@ -47,8 +47,7 @@ It has not been measured on real servers.
 ## What is still by the worst case
 
 - A run that is far from its end. In a small study, where runs used to stream from their first step, they may now wait for room until later.
-- The batch of a late primary, which cannot refuse a record that is too large. The leader does not know the sizes of handoffs. Every other epoch is sized by the last records' real bytes.
-- The cap of 650 MB on an epoch (`EpochCap`), which counts floats. It can only make an epoch shorter than it need be.
+- The batch of a late primary must fit in a frame, since it cannot refuse a record that is too large. [Its memory goes by the usual size](binned-write-path.md#keeping-wide-shards-from-holding-up-commits). Every other epoch is sized by the last records' real bytes.
 
 ## The solver's memory
 

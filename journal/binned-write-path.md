@@ -1,0 +1,120 @@
+# What it costs a rank to take in and count a binned field
+
+[The codes](binned-codes.md) and [the files](binned-fields.md) have their own entries. This one follows a value from the socket to its histogram.
+
+## The problem
+
+Binned fields ran from end to end, but had never been profiled, nor run at Lockgate's width. In their [first whole study](binned-fields.md#the-first-whole-study-before-any-tuning), the servers' memory had hardly fallen.
+Working through Lockgate on three ranks, where a shard has 20 million series, showed four faults before any was met:
+
+- The cap on an epoch counted floats, so every epoch would have had one run. So would every epoch with a late shard.
+- Counting one shard's log would take about 30 s, over half of it waiting for a disk of 500 MB/s. A rank counted one at a time, and has 16 to count in every 256 runs at first.
+- Commits waited once a log was 64 runs overdue. On a saturated rank with very wide histograms, they were then seen to stop for 30 s at a time.
+- A count shared two threads with scrubbing and new copies, and [could queue behind them](bugs/commits-wait-for-queued-checkpoints.md).
+
+## How it was measured
+
+`scripts/bench codes` plays 4,000 unpaced runs of 334,000 cells and 16 steps into two ranks. The servers and the solvers shared six cores of an Emerald Rapids, and its disk,
+with builds and other benchmarks. The load was 50 to 170 on 32 cores, and the same program's CPU time varied by a tenth. So a change is judged by the thread or the function that it touched, and not by the total.
+
+Since the solvers never rest and counts have a low priority, the ranks were always behind. Their logs were therefore up to twice as long as in a paced study, which lowers the bytes written and raises the disk.
+
+## Keeping wide shards from holding up commits
+
+| Choice | Why, and what else was considered |
+|---|---|
+| Checkpoints, their transfers and their deletions have a lane of their own. | A job that changes lanes once it is urgent would need every loop to find queued jobs. A lane with nothing else in it needs no urgency. |
+| Up to four logs are counted at once. Each further one must be another eighth of a state overdue. | Splitting one shard among threads would need its sections buffered, to keep their order. Without the eighth, shards that fall due together would take the disk together. |
+| If the disk has room, a log may grow to 4.5 states before commits wait, and not 2.5. | A longer log costs less to count for each run, so a rank that is behind speeds up by itself. With no limit, an overloaded rank would fill its disk. |
+| Only the budget for records limits an epoch of codes. It goes by the last records' real sizes. | The cap of 650 MB still counts the fields that are not binned. |
+| A late primary's epoch must fit in a frame at the worst size, and in its memory at the usual size. | The exact sizes would have to travel with each seal. The usual size is never taken as less than an eighth of the worst. |
+| A stop gives up the counts that are under way. | A start does not need them, and they would outlast a stop's patience. |
+| After 10 s without a run or a reader, a rank counts what is left. | A finished study then needs a third of its peak disk, and its maps read no log. Backups must ask for these checkpoints, since no record follows to tell them. |
+
+With 3 million cells and 8 steps, so that a shard's chain was about as wide as Lockgate's, 400 runs and 32 counts gave an `ack_p99_s` of 0.44, and each rank took 0.32 GB.
+
+## The roofline
+
+This is for `valley` at 1 cm. A value's code takes 0.33 bytes, and its share of the checkpoints about 0.15 bytes in each copy. The floors are calculated, at 10 GB/s for each pass over the bytes, except that of the increments, which is measured.
+
+| ns a value | Floor | Before | After |
+|---|---|---|---|
+| The loop: 1.3 bytes through the cipher and the kernel, and checking each part | 0.3 | 1.27 | 1.35 |
+| Making records: one copy and one checksum | 0.07 | 0.41 | 0.26 |
+| Checking and syncing them, and moving them out of shared files | 0.05 | 0.32 | 0.32 |
+| Counting: 0.38 to increment, 0.3 to decode and to repack, and 0.1 to read and check | 0.8 | 1.80 | 1.74 |
+| **The ranks** | **1.2** | **3.88** | **3.70** |
+| The coordinators and etcd, which spend 6 ms on a run whatever its size | | 1.16 | 1.24 |
+
+*Before* is after the changes above, at a load of 58, and *after* is with those below too, at a load of 190. At other loads the ranks took from 3.3 to 3.8 ns with most of those changes. So the total shows little, and the table below is the better guide.
+
+Two thirds of the last row is each run's key exchange, in P-384, which [is the site's choice](cost-of-a-run.md). At Lockgate's size the whole row is 0.01 ns.
+
+What stands in the way of the floors is mostly not arithmetic. The kernel's share of the loop is 0.5 ns, for copies, zeroed pages and wake-ups. The rest of the loop is flat: the cipher is a fifth of it, and `reconcile` an eighth.
+On a core alone, counting takes 1.0 ns without its reading, and the busy machine added about 40% to that. On noise the disk is the limit: it was saturated, at 1 GB/s of reads and writes, while half of the cores were idle.
+
+## What each change gained
+
+| Change | What was measured | Before | After |
+|---|---|---|---|
+| Staging for codes has a floor of 32 MB, and not 512 | The ranks' memory on normal values, in `throughput`'s shape. The first figure is from another machine, and includes the coordinators. The second had a floor of 48 MB. | 4.6 GB | 1.24 GB |
+| A record's windows are written straight from the staged parts, which are prefetched | The compute threads, ns | 0.41 to 0.45 | 0.24 to 0.25 |
+| Large reads are whole blocks, and summaries reuse their buffers | `memmove` in the counting threads, share of all CPU | 4.1% | 2.2% |
+| A window is checksummed just before it is used | Splitting its entries; the checksum itself | 1.9%; 1.6% | 1.1%; 2.7% |
+| The decoder prefetches as many lines as the last run's blocks took | Counting normal values in `quorra-binned-speed`, ns. The valley did not change. | 1.54 | 1.22 |
+| A part's strips are checked four at a time | Checking the valley there, ns | 0.093 | 0.062 |
+| Records of over 512 kB go to their shards' own files | Moving records out of shared files, ns | 0.09 | 0.00 |
+| A scan holds 256 kB for each record, and transfers and checks hold less | The ranks' memory on the valley | 0.76 GB | 0.57 GB |
+
+## The result
+
+These are two alternated pairs of `scripts/bench codes`, at loads of 190 to 350. Both sides are the same build. Every answer passed its check.
+
+| On the valley | `error = 2` | 1 cm | Ratio | Aim |
+|---|---|---|---|---|
+| All servers, ns a value | 19.6 and 22.7 | 4.9 and 5.1 | 4.0 and 4.4 | **5: missed** |
+| The ranks alone | 18.0 and 20.9 | 3.7 and 3.8 | 4.9 and 5.5 | |
+| The count once idle, which those leave out | | 0.3 and 0.5 | | |
+| The ranks' memory, GB | 3.7 and 3.5 | 0.50 and 0.44 | 0.14 and 0.12 | 0.15 |
+| Bytes sent a value | 4 | 0.33 | | 0.4 |
+| Bytes written a value | 2.96 and 2.94 | 1.00 and 1.01, and 0.08 once idle | | 1.3 |
+| Bytes read a value | 1.19 and 1.16 | 0.92 and 0.94 | | |
+| Disk at its peak, bytes a series | 1,400 | 850 and 800 | | |
+| Acknowledgments' p99, s | 6.8 and 10.3 | 1.0 and 1.1 | | |
+
+The miss is the cost of a run, which is a quarter of the whole when a run has only 5 million values.
+
+A trial of `paced` at Lockgate's share, with 30 runs in flight, spent 0.087 s a run in the ranks and 0.036 s in coordination. It was too short for any count. With those it would come to about 5 ns a value.
+
+## What failed
+
+**The increments cannot be made faster.** They are the largest single cost. A separate loop, on a core alone, took 0.38 ns for each, which is one store a cycle.
+Working out the places two runs ahead took 0.38, and so did loading two places at once. Storing pointers took 0.42, gathering and scattering 0.42, and counts of 32 bits 0.40.
+
+**Checking a window late only moved the wait.** The data arrives in memory, and whoever touches it first waits for it. The change stays because it costs nothing.
+
+**The small staging at first slowed busy studies,** to 23 runs a second on normal values, where the disk allowed 33 to 50. The leader gives a batch half a second to grow to half of the staging. It reckoned with the whole budget, most of which is only for unbuffered runs,
+and so waited in every epoch for more runs than any rank would stage. CPU time did not show that. The idle cores did.
+
+**Counting later does not suit floods.** With a state taken as at least 256 runs' records, and not 128, normal values took 8.4 ns in the ranks for 9.9, and wrote 2.9 bytes for 3.4. But the peak disk rose from 1,350 bytes a series to 1,760.
+A flood's state soon outgrows either floor, so it would gain little, while its first maps would cost twice as much for the first 800 runs. In a watched study those maps can cost more than all the counting. The floor stays at 128.
+
+## Not tried
+
+- Each checkpoint is read three times: back by its primary, again to be sent, and back by the backup. Dropping the first would save a fourteenth of the disk's traffic. But a primary would then delete its log on the word of a write that nobody had checked.
+- An overloaded rank still stops commits outright until a count ends. Admitting runs in step with the counts' progress would spread that wait, but not shorten it.
+
+## Other data
+
+These are single trials of `codes` with 167,000 cells, on blends of 18 ANUGA runs of a dam breach, at the cells that are seldom dry. The recording is not in the repository. The ranks' time includes about 0.4 ns more for each run's messages than at the full size.
+
+| | Sent, bytes a value | Written | Ranks, ns | Disk at its peak, bytes a series | Once idle |
+|---|---|---|---|---|---|
+| At 1 cm, with steps 15 s apart | 0.30 | 1.01 | 3.9 | 850 | 320 |
+| Steps seven times as far apart | 0.38 | 1.20 | 4.4 | 940 | 310 |
+| Cells numbered at random | 0.46 | 1.30 | 4.4 | 1,070 | 310 |
+| Turbulence: noise of 10 cm added to every value before the blending | 0.76 | 2.03 | 6.5 | 1,210 | 310 |
+| At 3 mm, with the idle count included | 0.37 | 1.28 | 5.3 | 1,760 | 690 |
+| Normal values, in 125,000 cells and 20 steps | 1.16 | 3.2 to 3.4 | 8.8 to 9.9 | 1,350 to 1,500 | 450 |
+
+Roughness costs traffic and CPU, but leaves the histograms as they were. A finer error does the opposite.
