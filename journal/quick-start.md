@@ -13,6 +13,11 @@ its whole restart: 7.9 s on 11 GB in a prototype, and minutes at Lockgate's size
 If the file has grown, the start compares the last listed header, and reads the rest. If the file has changed without growing, the start reads all of it.
 A rank renews the index once it has written 128 MiB, at most once a second. Such copies are [unchecked until they are scrubbed](resuming.md#a-copy-counts-once-it-has-been-read), and every read is checked.
 
+**Measured.** One rank had 10.5 to 13.2 GB of a binned field's files, and wrote about 330 MB/s, on four cores of a busy machine. It was killed four times. Its starts read 64 to 451 MB, and the gaps in
+acknowledgments were 1.0, 1.9, 0.5 and 0.7 s, where the longest without a fault was 0.6 s.
+
+A start once took 4.5 s to read 161 MB, while others kept the disk busy. Each shard may have a log that has grown, and those were synced and read one after another. A start now reads eight files at once. We did not measure that change by itself.
+
 **The trap.** An append to a shared log is noted for its shards one by one. An index that saw only the later shards' records would hide the earlier ones from the next start,
 although they had been synced. So a shared file's length is taken before any shard's segments, and only from appends that are complete.
 

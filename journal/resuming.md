@@ -7,7 +7,7 @@ read its checkpoint and log again. Shards that moved meanwhile made up the rest.
 
 - **Last checkpoints,** if the whole study stops: the longest logs first, and none begun after 10 s. A rank that stops alone writes none, because its links would stay open and silent meanwhile.
 - **An index** (`FileIndex`) of the files with no known damage, each with its inode, size and time of change. The next start believes it for files that still match, and removes it.
-  So a copy, a restored backup or a crash is followed by a check of everything, as before.
+  So a copy or a restored backup is followed by a check of everything, as before. So was a crash, until [the index was kept while the rank runs](quick-start.md).
 - **Last checkpoints undo the staggering.** So a rank whose primaries' logs are together longer than staggered ones would be checkpoints the longest early. This needs no memory of the stop.
 
 | Rejected unbuilt | |

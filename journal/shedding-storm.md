@@ -75,6 +75,8 @@ These are the delays in `tests/reported/test_restarts.py`, each beside the time 
 
 ## Open
 
+A recovery [now rations handoffs](handoffs-in-a-recovery.md), and no longer forbids them. These points were found before that.
+
 - A load of over a minute is given up, and the handoffs that follow may stall a saturated study as before.
 - In one such stall, a proposal was given up and made again up to 14 times a second, because "another run need not" wait. That was not traced.
 - Patience has been tried on this storm only in simulation, and nobody but its author has tried to break it.

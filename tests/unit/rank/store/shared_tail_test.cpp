@@ -234,7 +234,7 @@ TEST_F(SharedTailTest, AStopForgetsNoDamage) {
 
 TEST_F(SharedTailTest, AStartStillFindsTheRecordsBesideAHeaderThatCannotBeRead) {
   log(1, 2);
-  disk.make_unreadable(shared_files()[0], 0, 1);
+  disk.make_unreadable(shared_files()[0], 0, 16);
   scrub();
   write_index();
   restart();
@@ -291,7 +291,7 @@ TEST_F(SharedTailTest, ABadBlockCostsOnlyTheRecordsThatTouchItAndOnlyWhileItIsBa
 
 TEST_F(SharedTailTest, WhatRepairsABadBlockGoesToAnotherFile) {
   log(1, 2);
-  disk.make_unreadable(shared_files()[0], 0, 1);
+  disk.make_unreadable(shared_files()[0], 0, 16);
   stores.at(0)->scrub();
   log(3, 3);
   EXPECT_EQ(shared_files().size(), 2);
