@@ -28,6 +28,9 @@ The 10 s after which a lease lapses decide only when another host may ask. The l
   It would put back whole, true maps of the runs that had counted by then.
 - **Jobs.** It ends the solvers on its own machine. It leaves Slurm's, which its successor has adopted.
 
+Our first version let two launchers share a term. A host came back from a cut, and its launcher was refused and ended. Its command had yet to hear of that, and started another,
+which read the successor's term from a roster that had just been updated. For a second it fenced the successor's runs. A test under load showed it. A launcher now runs only if its parent process is the lease's holder.
+
 A paused launcher keeps its lock in a shared directory. The successor deletes the lock's file, which the old holder already took as a reason to stop.
 
 ## Stopping

@@ -177,6 +177,9 @@ def test_an_earlier_term_claims_nothing_and_writes_no_maps(make_cluster: MakeClu
     running.send_signal(signal.SIGSTOP)
     release(cluster)
     wait_until((cluster.dir / "launcher/ending.json").exists, "its launcher to end")
+    cluster.quorra("extend", 4)
+    cluster.quorra("node", "launcher", "--name", "launcher")  # as a former holder may start one
+    assert api.json("/v1/attempts")["runs"]["waiting"] == 2
     later = api.json("/v1/leases", {"action": "take", "term": earlier})["term"]
     running.send_signal(signal.SIGCONT)
     assert running.wait(60) == 2 and "has taken over" in said(cluster)
@@ -186,7 +189,6 @@ def test_an_earlier_term_claims_nothing_and_writes_no_maps(make_cluster: MakeClu
         one = {"run": run, "attempt": 1, "owner": f"quorra launcher #{term:016x}"}
         return Viewer(cluster).request("/v1/claims", {"claims": [one]})[0]
 
-    cluster.quorra("extend", 4)
     assert (claim(2, earlier), claim(2, later)) == (409, 200)
     cluster.down()
     cluster.up()  # whose leader has only the ledger to go by
