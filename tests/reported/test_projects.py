@@ -46,10 +46,13 @@ def test_repeating_a_study_does_not_lengthen_its_lists(make_cluster: MakeCluster
 
 
 def test_a_folder_that_is_only_read_is_not_copied_for_each_run(make_cluster: MakeCluster) -> None:
-    """A new copy would have a new ctime, even if it had an old one's inode."""
+    """A new copy would have a new ctime, even if it had an old one's inode.
+
+    One tree is in use, one may be on its way back, and one may have been made ahead.
+    """
     lines = "open(home / f\"../copy-{os.stat('case/0.dat').st_ctime_ns}\", 'w')\nsend(run)"
     cluster = study_of(make_cluster, lines, count=12, concurrency=1, overlap=False)
     for number in range(1000):
         (cluster.home / f"case/{number}.dat").write_text("1")
     cluster.run()
-    assert 0 < len(list(cluster.home.parent.glob("copy-*"))) < 12
+    assert 0 < len(list(cluster.home.parent.glob("copy-*"))) <= 3
