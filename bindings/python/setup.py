@@ -60,7 +60,7 @@ setup(
     python_requires=">=3.10",
     install_requires=["numpy"],
     extras_require={
-        "feed": ["h5py", "meshio", "netCDF4", "vtk"],
+        "feed": ["h5py", "meshio", "netCDF4", "tqdm", "vtk"],
         "mpi": ["mpi4py"],
         "read": ["netCDF4", "xarray"],
     },

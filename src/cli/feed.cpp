@@ -1,12 +1,12 @@
 // Reads the command line and the study, and leaves the rest to bindings/python/quorra/feed.
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/python_job.h"
 #include "launcher/files/work_dirs.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
@@ -35,6 +35,7 @@ struct FeedOptions {
   std::string ids;
   std::string ended;
   std::string study_file;
+  std::string describe_in;
   bool preview = false;
   bool remove = false;
   bool any_mesh = false;
@@ -128,14 +129,8 @@ int positions_in(const study::MeshSpec& spec, uint64_t cells) {
     positions[id] = {x, y, z, study::position_in(mesh, id, spec)[0],
                      has_width ? study::degrees_across(mesh, id) : 0};
   }
-  const int file = ::memfd_create("positions", 0);
-  for (auto left = std::as_bytes(std::span(positions)); !left.empty();) {
-    const ssize_t written = ::write(file, left.data(), left.size());
-    if (written <= 0) throw UserError(fmt::format("cannot pass the mesh on: {}.", error_text()));
-    left = left.subspan(written);
-  }
-  ::lseek(file, 0, SEEK_SET);
-  return file;
+  return file_to_inherit(
+      {reinterpret_cast<const char*>(positions.data()), std::span(positions).size_bytes()});
 }
 
 // What shows which files are this attempt's own. The command is as the study file has it.
@@ -166,28 +161,14 @@ fs::path scratch_directory_for(const study::Study& study) {
   return path;
 }
 
-// JSON holds only UTF-8, and a path may be any bytes. So each byte goes as a letter of Latin-1.
-nlohmann::json bytewise(const nlohmann::json& value) {
-  nlohmann::json result = value;
-  if (value.is_string()) {
-    std::string letters;
-    for (const unsigned char byte : value.get<std::string>()) {
-      if (byte >= 0x80) letters += static_cast<char>(0xC0 | byte >> 6);
-      letters += static_cast<char>(byte < 0x80 ? byte : byte & 0xBF);
-    }
-    return letters;
-  }
-  if (value.is_structured()) std::transform(value.begin(), value.end(), result.begin(), bytewise);
-  return result;
-}
-
 int feed(const std::string& path, const FeedOptions& options) {
   const bool has_file = !options.study_file.empty();
   if (path.empty() && !has_file)
     throw UserError("--dir is required.\n  Or, with --preview, give the study file with --study.");
   nlohmann::json formulas;
   for (const std::string& source : options.sources) formulas.push_back(describe_formula(source));
-  std::vector<std::string> command = study::feed_command("main");
+  std::vector<std::string> command;
+  if (options.describe_in.empty()) command = study::feed_command("main");
   const study::StudyDirectory directory(
       has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
                : fs::path(path));
@@ -224,12 +205,16 @@ int feed(const std::string& path, const FeedOptions& options) {
   }
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
     job["launch"] = describe_launch(*work_dir, study);
-  command.push_back(bytewise(job).dump());
-  std::vector<char*> words(command.size() + 1);
-  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
-  ::execvp(words[0], words.data());
-  throw UserError(
-      fmt::format("cannot run {}: {}.\n  Check QUORRA_PYTHON.", command[0], error_text()));
+  if (options.describe_in.empty()) become_python(command, bytewise(job).dump());
+  if (job.contains("positions")) {
+    for (const auto& [place, file] : job["positions"].items()) {
+      const fs::path copy = fs::path(options.describe_in) / place;
+      fs::copy_file(fmt::format("/proc/self/fd/{}", file.get<int>()), copy);
+      file = copy;
+    }
+  }
+  fmt::print("{}\n", bytewise(job).dump(-1, ' ', true));
+  return 0;
 }
 
 Command::Action define(CLI::App& app) {
@@ -289,6 +274,8 @@ Command::Action define(CLI::App& app) {
   app.add_option("--start-timeout", options->start_timeout,
                  "Give up if no step is whole after this many seconds (default: runs.step_timeout "
                  "for each step, and two more; 0: never)");
+  // For `quorra import`: prints the job, and leaves the files that it names in this folder.
+  app.add_option("--describe-in", options->describe_in)->group("");
   app.add_option("command", options->command,
                  "The solver, after --. Without it, the files that are there are sent");
   app.positionals_at_end();

@@ -24,7 +24,7 @@ def sent_series() -> Series:
 
 def test_a_writer_that_cannot_be_seen_refuses_the_run(monkeypatch: pytest.MonkeyPatch) -> None:
     series = sent_series()
-    monkeypatch.setattr(series_module._Writers, "of", lambda *_, **__: "")
+    monkeypatch.setattr(series_module.Writers, "of", lambda *_, **__: "")
     with open("out-1.vtu", "r+") as elsewhere:
         series.empty_spent([])
         assert not Path("out-1.vtu").exists() and sum(map(os.path.getsize, os.listdir())) == 0

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from quorra.feed.mesh_file import _chosen
+from quorra.feed.mesh_file import chosen_mesh
 from quorra.feed.meshes import Sought
 from quorra.feed.series import open_output
 from quorra.feed.source import Source
@@ -33,7 +33,7 @@ def test_a_wrf_file_of_several_steps_is_a_mesh(file: str, skew: float) -> None:
     axes, x = "Time south_north west_east", XX + skew * YY
     east, north = ({"units": f"degree_{way}"} for way in ("east", "north"))
     write_netcdf(axes, GRIDS, XLONG=(axes, [x] * 3, east), XLAT=(axes, [YY] * 3, north))
-    cells = corners_of(_chosen(Path(file), Sought(20, False, "degrees")), Path())
+    cells = corners_of(chosen_mesh(Path(file), Sought(20, False, "degrees")), Path())
     np.testing.assert_allclose(np.mean(cells, 1), np.c_[x.ravel(), YY.ravel()])
 
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from quorra import BadInput
-from quorra.feed.mesh_file import _chosen
+from quorra.feed.mesh_file import chosen_mesh
 from quorra.feed.meshes import Sought
 from system.test_solvers_meshes import netcdf, read_back
 
@@ -53,7 +53,7 @@ def bounds(file: Path, kind: str, cells: Any) -> None:
 
 
 def cells_in(file: Path, count: int = 2, ids: str = "") -> list[tuple[int, Any]]:
-    read = read_back(_chosen(file, Sought(count, False, "m"), ids=ids), file.parent)
+    read = read_back(chosen_mesh(file, Sought(count, False, "m"), ids=ids), file.parent)
     cells = map(read.GetCell, range(count))
     return [
         (it.GetCellType(), [[*it.GetPoints().GetPoint(i)] for i in range(it.GetNumberOfPoints())])

@@ -13,7 +13,7 @@ import xarray
 from osgeo import gdal
 
 import quorra
-from quorra.feed.mesh_file import _chosen
+from quorra.feed.mesh_file import chosen_mesh
 from quorra.feed.meshes import Mesh, Sought
 from support.cluster import QUORRA, MakeCluster
 from support.exports import export
@@ -149,7 +149,7 @@ def test_each_format_gives_its_cells_in_order(
 ) -> None:
     write(tmp_path / name)
     nodes = (cells >= 0).sum() if write is contours else len(POINTS)
-    mesh = _chosen(tmp_path / name, Sought(nodes if at_nodes else len(cells), at_nodes, "m"))
+    mesh = chosen_mesh(tmp_path / name, Sought(nodes if at_nodes else len(cells), at_nodes, "m"))
     assert corners_of(mesh, tmp_path) == [POINTS[cell[cell >= 0]].tolist() for cell in cells]
 
 
@@ -168,14 +168,14 @@ def test_a_mesh_in_doubt_is_refused(
 ) -> None:
     write(tmp_path / "a")
     with pytest.raises(quorra.BadInput, match=message):
-        _chosen(tmp_path / "a", sought)
+        chosen_mesh(tmp_path / "a", sought)
 
 
 def test_cells_centres_are_not_taken_for_as_many_corners(tmp_path: Path) -> None:
     hec_ras(tmp_path / "a")
-    right = _chosen(tmp_path / "a", Sought(3, False, "m")).as_vtu()
+    right = chosen_mesh(tmp_path / "a", Sought(3, False, "m")).as_vtu()
     hec_ras(tmp_path / "b", ghosts=4)
-    assert _chosen(tmp_path / "b", Sought(3, False, "m")).as_vtu() == right
+    assert chosen_mesh(tmp_path / "b", Sought(3, False, "m")).as_vtu() == right
 
 
 @pytest.mark.parametrize("at_nodes", [False, True])
@@ -183,7 +183,7 @@ def test_cells_centres_are_not_taken_for_as_many_corners(tmp_path: Path) -> None
 def test_a_partitioned_mesh_is_sorted_by_its_ids(tmp_path: Path, name: str, at_nodes: bool) -> None:
     file = tmp_path / name
     partitions(file) if name == "a.pvtu" else partition(file, [3, 4, 0, 2, 1])
-    mesh = _chosen(file, Sought(7 if at_nodes else 5, at_nodes, "m"), ids="gid")
+    mesh = chosen_mesh(file, Sought(7 if at_nodes else 5, at_nodes, "m"), ids="gid")
     if at_nodes:
         assert points_of(read_back(mesh, tmp_path)) == POINTS.tolist()
     order: Any = sorted if at_nodes else list
@@ -192,7 +192,7 @@ def test_a_partitioned_mesh_is_sorted_by_its_ids(tmp_path: Path, name: str, at_n
 
 def test_ghost_nodes_are_left_out_as_the_feed_leaves_them(tmp_path: Path) -> None:
     partitions(tmp_path / "a.pvtu")
-    mesh = _chosen(tmp_path / "a.pvtu", Sought(7, True, "m"))
+    mesh = chosen_mesh(tmp_path / "a.pvtu", Sought(7, True, "m"))
     assert points_of(read_back(mesh, tmp_path)) == POINTS[[6, 5, 4, 1, 3, 2, 0]].tolist()
     assert corners_of(mesh, tmp_path) == POINTS[TRIANGLES[[4, 2, 3, 0, 1]]].tolist()
 
@@ -203,7 +203,7 @@ def test_a_vtk_mesh_is_read_whatever_temporary_name_is_drawn(
     by_meshio(tmp_path / "a.vtk")
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     monkeypatch.setattr(tempfile, "_get_candidate_names", lambda: iter(["name_"]))
-    assert len(corners_of(_chosen(tmp_path / "a.vtk", Sought(3, False, "m")), tmp_path)) == 3
+    assert len(corners_of(chosen_mesh(tmp_path / "a.vtk", Sought(3, False, "m")), tmp_path)) == 3
 
 
 @pytest.mark.parametrize("form", ["bounds", "x only", "edges", "corners", "each cell's corners"])
@@ -227,7 +227,7 @@ def test_a_stretched_raster_has_the_edges_that_its_file_gives(tmp_path: Path, fo
             each = np.stack([at[1:, :-1], at[1:, 1:], at[:-1, 1:], at[:-1, :-1]], -1)
             given[f"{role}_bnds"] = ("n", "m", "four"), each
     netcdf(tmp_path / "a.nc", **given)
-    cells = np.array(corners_of(_chosen(tmp_path / "a.nc", Sought(6, False, "m")), tmp_path))
+    cells = np.array(corners_of(chosen_mesh(tmp_path / "a.nc", Sought(6, False, "m")), tmp_path))
     assert cells.min(1).tolist() == [[a, b] for b in ys[:0:-1] for a in xs[:-1]]
     assert cells.max(1).tolist() == [[a, b] for b in ys[1::-1] for a in xs[1:]]
 
@@ -235,7 +235,7 @@ def test_a_stretched_raster_has_the_edges_that_its_file_gives(tmp_path: Path, fo
 def test_float32_northings_give_even_rows(tmp_path: Path) -> None:
     y = 5_206_000.6 + 1.2 * np.arange(60)
     netcdf(tmp_path / "a.nc", h=(("y", "x"), np.zeros((60, 2))), x=[5.0, 7], y=y.astype("f4"))
-    cells = np.array(corners_of(_chosen(tmp_path / "a.nc", Sought(120, False, "m")), tmp_path))
+    cells = np.array(corners_of(chosen_mesh(tmp_path / "a.nc", Sought(120, False, "m")), tmp_path))
     np.testing.assert_allclose(cells[::2, 0, 1], y - 0.6, 0, 0.03)
 
 
@@ -245,10 +245,10 @@ def test_of_two_rasters_of_one_size_neither_is_taken_unless_it_is_named(tmp_path
             out.update({f"{name}/x": x, f"{name}/y": [5.0, 15], f"{name}/h": np.zeros((2, 3))})
     choose = tmp_path / "a.h5", Sought(6, False, "m")
     with pytest.raises(quorra.BadInput, match="several meshes.*town.*mesh.part"):
-        _chosen(*choose)
+        chosen_mesh(*choose)
     with pytest.raises(quorra.BadInput, match="has only 'outer"):
-        _chosen(*choose, "tow")
-    assert corners_of(_chosen(*choose, "town"), tmp_path)[0][0] == [5, 0]
+        chosen_mesh(*choose, "tow")
+    assert corners_of(chosen_mesh(*choose, "town"), tmp_path)[0][0] == [5, 0]
 
 
 def test_a_study_keeps_its_mesh_in_the_order_of_the_ids(make_cluster: MakeCluster) -> None:

@@ -5,11 +5,7 @@ from __future__ import annotations
 import fcntl
 import json
 import os
-import queue
-import random
-import time
-from collections import Counter, deque
-from concurrent.futures import BrokenExecutor, Executor, Future, wait
+from concurrent.futures import Executor, Future
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Callable, Mapping, Sequence
 
@@ -18,17 +14,16 @@ import numpy.typing as npt
 
 from quorra import results
 from quorra._api import Api
+from quorra._attempts import Attempts
 from quorra._calls import Call
 from quorra._command import run_program
 from quorra._digests import digest_of
 from quorra._samples import Samples, Table
-from quorra.errors import BadInput, QuorraError, Refused, RunsFailed
+from quorra.errors import BadInput, QuorraError
 
 if TYPE_CHECKING:
     import xarray
 
-_MOST_SUBMITTED = 10_000
-_FAILURES_OF_A_BROKEN_FUNCTION = 10
 _SET_BY_MAP = "runs.count", "runs.command", "runs.stop_at", "design", "parameters", "scenarios"
 
 
@@ -52,7 +47,7 @@ class Study:
         self._keys: dict[str, Any] = {"name": self.directory.name, "steps": 1, **keys}
         # A function that returns all its steps at once sends nothing until then.
         self._keys["runs"] = {"step_timeout": "1000h", **keys.get("runs", {})}
-        self._definition = _toml(self._keys)  # now, since paths go by the present directory
+        self._definition = as_toml(self._keys)  # now, since paths go by the present directory
         self._folder = self.directory / "python"
         self._lock: int | None = None
         self._given: Table | None = None  # to the servers, if this object has started them
@@ -96,8 +91,8 @@ class Study:
         _offer(api, function, cell_ids, same_model)
         self._define(table)
         call = Call(self.directory, function, cell_ids)
-        attempts = _Attempts(api, executor or _Here(), self._keys["runs"].get("stop_early", True))
-        attempts.make(call, given, runs)
+        attempts = Attempts(api, executor or _Here(), self._keys["runs"].get("stop_early", True))
+        attempts.make(call, runs, given.arguments)
         return runs
 
     @property
@@ -109,11 +104,7 @@ class Study:
         """Writes maps.nc and stops the servers. A later `map` starts them again."""
         try:
             if self._given is not None:
-                try:
-                    if Api.of_directory(self.directory, None).json("/v1/status")["committed"]:
-                        run_program(self.directory, "export")
-                finally:
-                    run_program(self.directory, "down")
+                export_and_stop(self.directory)
         finally:
             self._given = None
             if self._lock is not None:
@@ -133,35 +124,54 @@ class Study:
                     f"{self.directory} holds a study that has a study file of its own.\n"
                     "  Read it with quorra.open, or give this Study a new directory."
                 )
-            self.directory.mkdir(0o700, parents=True, exist_ok=True)
-            self._folder.mkdir(exist_ok=True)
-            lock = os.open(self._folder / "lock", os.O_WRONLY | os.O_CREAT, 0o600)
-            try:
-                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # which no forked worker inherits
-            except OSError:
-                os.close(lock)
-                raise QuorraError(
-                    f"another process has a Study open in {self.directory}. Close that one first."
-                ) from None
-            self._lock = lock
+            self._lock = lock_folder(self._folder, "a Study open")
         return Table.read(self._folder / "table.json")
 
     def _define(self, table: Table) -> None:
         """Gives the servers this table. It is saved first, so that no run's id is given twice."""
         if table == self._given:
             return
-        saved, file = self._folder / "table.json", self._folder / "study.toml"
+        saved = self._folder / "table.json"
         before = saved.read_text() if saved.exists() else None
-        _replace(saved, table.as_json())
-        _replace(self._folder / "samples.csv", table.as_csv())
-        design = f'design.table = "samples.csv"\ndesign.text = {_toml_value(table.text_columns())}'
-        _replace(file, f"{self._definition}runs.count = {len(table.rows)}\n{design}\n")
+        replace_text(saved, table.as_json())
         try:
-            run_program(self.directory, "up", file)
+            give_table(self._folder, self._definition, table)
         except BadInput:
-            saved.unlink() if before is None else _replace(saved, before)
+            saved.unlink() if before is None else replace_text(saved, before)
             raise
         self._given = table
+
+
+def lock_folder(folder: Path, use: str) -> int:
+    """Makes it, and the study's directory above it. Closing the result frees the lock."""
+    folder.parent.mkdir(0o700, parents=True, exist_ok=True)
+    folder.mkdir(exist_ok=True)
+    lock = os.open(folder / "lock", os.O_WRONLY | os.O_CREAT, 0o600)
+    try:
+        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # which no forked worker inherits
+    except OSError:
+        os.close(lock)
+        raise QuorraError(
+            f"another process has {use} in {folder.parent}. Close that one first."
+        ) from None
+    return lock
+
+
+def give_table(folder: Path, definition: str, table: Table) -> None:
+    """Starts or extends the study above `folder`, with a run for each row."""
+    file = folder / "study.toml"
+    replace_text(folder / "samples.csv", table.as_csv())
+    design = f'design.table = "samples.csv"\ndesign.text = {_toml_value(table.text_columns())}'
+    replace_text(file, f"{definition}runs.count = {len(table.rows)}\n{design}\n")
+    run_program(folder.parent, "up", file)
+
+
+def export_and_stop(directory: Path) -> None:
+    try:
+        if Api.of_directory(directory, None).json("/v1/status")["committed"]:
+            run_program(directory, "export")
+    finally:
+        run_program(directory, "down")
 
 
 def _offer(api: Api, function: Callable[..., Any], cell_ids: Any, same_model: bool) -> None:
@@ -187,91 +197,7 @@ class _Here(Executor):
         return future
 
 
-class _Attempts:
-    """Submits runs until each has counted or has used its attempts. The servers say which."""
-
-    def __init__(self, api: Api, executor: Executor, stop_early: bool) -> None:
-        self._api, self._executor, self._stop_early = api, executor, stop_early
-        self._errors: dict[int, BaseException] = {}
-
-    def make(self, call: Call, samples: Samples, runs: list[int]) -> None:
-        counted = set(self._api.json("/v1/manifest")["run_ids"])
-        index_of = {run: index for index, run in enumerate(runs) if run not in counted}
-        # Maps that are read meanwhile are then of a fair sample, however the samples were sorted.
-        waiting = deque(random.Random(len(runs)).sample(list(index_of), len(index_of)))
-        most_attempts = self._give_attempts_anew(set(waiting))
-        tries: Counter[int] = Counter()
-        submitted: dict[Future[None], int] = {}
-        ended: queue.SimpleQueue[Future[None]] = queue.SimpleQueue()
-        any_counted = False
-        try:
-            while waiting or submitted:
-                if waiting and ended.empty() and len(submitted) < _MOST_SUBMITTED:
-                    run = waiting.popleft()
-                    future = self._executor.submit(call, run, *samples.arguments(index_of[run]))
-                    submitted[future] = run
-                    future.add_done_callback(ended.put)
-                    continue
-                future = ended.get()
-                run = submitted.pop(future)
-                if self._counted(run, future):
-                    any_counted = True
-                    continue
-                tries[run] += 1
-                if tries[run] < most_attempts:
-                    waiting.append(run)
-                if self._stop_early and not any_counted and self._looks_broken():
-                    raise self._failure("none has counted, so the rest were not started")
-        except BrokenExecutor as error:
-            raise type(error)(
-                f"{error}\n  No run was lost. Repeat the call with a new executor, to go on."
-            ) from error
-        finally:
-            wait([future for future in submitted if not future.cancel()])
-        if self._errors:
-            raise self._failure("the maps are without them")
-
-    def _give_attempts_anew(self, runs: set[int]) -> int:
-        """Returns how many attempts a run has."""
-        first = 0
-        while first is not None:
-            page = self._api.json(f"/v1/runs?state=failed&limit=1000&first={first}")
-            if failed := [each["run"] for each in page["runs"] if each["run"] in runs]:
-                self._api.json("/v1/retries", {"runs": failed})
-            first = page["next"]
-        return page["settings"]["max_attempts"]
-
-    def _counted(self, run: int, future: Future[None]) -> bool:
-        self._errors.pop(run, None)
-        error = future.exception()
-        if error is None:
-            return True
-        if isinstance(error, (BrokenExecutor, KeyboardInterrupt)):
-            raise error
-        # Its attempt, or one of an earlier program that was killed, may not have been ended yet.
-        while (state := self._api.json(f"/v1/runs/{run}")["state"]) == "running":
-            time.sleep(0.05)
-        if state != "committed":
-            self._errors[run] = error
-        return state == "committed"
-
-    def _looks_broken(self) -> bool:
-        own = [error for error in self._errors.values() if not isinstance(error, Refused)]
-        return len(own) >= _FAILURES_OF_A_BROKEN_FUNCTION
-
-    def _failure(self, consequence: str) -> RunsFailed:
-        errors = dict(sorted(self._errors.items()))
-        run, first = next(iter(errors.items()))
-        failure = RunsFailed(
-            f"{len(errors)} of the runs failed, and {consequence}. "
-            f"Run {run} raised {type(first).__name__}: {first}\n"
-            "  Repeat the call to try them again."
-        )
-        failure.errors, failure.__cause__ = errors, first
-        return failure
-
-
-def _replace(file: Path, text: str) -> None:
+def replace_text(file: Path, text: str) -> None:
     draft = file.with_suffix(".new")
     with draft.open("w", encoding="utf-8") as stream:
         stream.write(text)
@@ -280,13 +206,13 @@ def _replace(file: Path, text: str) -> None:
     draft.replace(file)
 
 
-def _toml(keys: Mapping[str, Any], above: str = "") -> str:
+def as_toml(keys: Mapping[str, Any], above: str = "") -> str:
     """A line for each value, with its whole dotted key. A value of None is left out."""
     lines = []
     for key, value in keys.items():
         name = above + _toml_value(str(key))
         if isinstance(value, Mapping) and value:
-            lines.append(_toml(value, name + "."))
+            lines.append(as_toml(value, name + "."))
         elif value is not None:
             is_path = key in ("file", "table") and isinstance(value, str)
             lines.append(f"{name} = {_toml_value(Path(str(value)) if is_path else value)}\n")
@@ -302,7 +228,7 @@ def _toml_value(value: Any) -> str:
     if isinstance(value, (int, float)):
         return repr(value)
     if isinstance(value, Mapping):
-        return "{" + ", ".join(_toml(value).split("\n")[:-1]) + "}"
+        return "{" + ", ".join(as_toml(value).split("\n")[:-1]) + "}"
     if isinstance(value, (list, tuple, range)):
         return "[" + ", ".join(map(_toml_value, value)) + "]"
     raise BadInput(f"a study's keys take numbers, texts, lists and dictionaries, not {value!r}.")

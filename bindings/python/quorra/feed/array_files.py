@@ -137,6 +137,26 @@ class _ArrayFile(Output):
                 is_classes=is_classes,
             )
 
+    def step_size(self, name: str) -> int | None:
+        if not (array := self._find(name)):
+            raise self.lacks(Wanted(name, 0), self._names())
+        every = self._dimensions(array)
+        others = [one for one in every if one.role != "time" and one.size > 1]
+        is_plain = len(others) == 1 or all(one.role for one in others)
+        is_timed = any(one.role == "time" for one in every)
+        return math.prod(one.size for one in others) if is_plain or is_timed else None
+
+    def results(self) -> list[str]:
+        found = {name: self._find(name) for name in self._names()}
+        sizes = {
+            name: one.size
+            for name, one in found.items()
+            if one and one.is_numeric and not _is_bare_dimension(one)
+            if names.role_of(one.name, one) not in ("x", "y", "time") and one.axes != (one.name,)
+            if not names.is_table(one.name) and name != self.ids
+        }
+        return [name for name, size in sizes.items() if size == max(sizes.values())]
+
     def meshes(self, sought: Sought) -> Iterator[Mesh]:
         every = [*filter(None, map(self._find, self._names()))]
         if self.ids:

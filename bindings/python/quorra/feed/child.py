@@ -17,7 +17,7 @@ from typing import Collection, Iterator
 from quorra.errors import BadInput
 
 STOP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
-_PR_SET_PDEATHSIG = 1
+PR_SET_PDEATHSIG = 1
 _TIME_TO_END_S = 1.5  # less than the launcher gives us
 _MARK = "QUORRA_FEED"  # in the environment of all that the solver starts, whatever their groups
 # These are idle while their work goes on, perhaps on other machines.
@@ -55,7 +55,7 @@ def _ancestors() -> Iterator[_Process]:
 
 def _prepare() -> None:
     os.setpgid(0, 0)  # so that a script can be ended with all that it has started
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGTERM)
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
 
 
 def _has_mark(process: Path, mark: str) -> bool:

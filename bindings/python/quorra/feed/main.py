@@ -37,10 +37,10 @@ class Stopped(BaseException):
     """By the signal whose number is the argument."""
 
 
-def _read_sources(job: dict[str, Any]) -> list[Source]:
+def read_sources(job: dict[str, Any]) -> list[Source]:
     """The first is the one to attach with, since only its centres are compared with other runs'."""
     misfit, any_mesh = functools.partial(misfit_of, job["dir"]), not job["check_mesh"]
-    for place, file in job.get("positions", {}).items():
+    for place, file in job.pop("positions", {}).items():
         with open(file, "rb") as stream:
             positions = np.frombuffer(stream.read()).reshape(-1, 5)
         for field in (one for one in job["fields"].values() if one["place"] == place):
@@ -50,6 +50,8 @@ def _read_sources(job: dict[str, Any]) -> list[Source]:
         Source(text, job["fields"], any_mesh, misfit, formula)
         for text, formula in zip(job["sources"], job["formulas"])
     ]
+    for source in sources:
+        source.files = job.get("only_file") or source.files
     sources.sort(
         key=lambda source: (
             source.place != job["own_place"]["name"],
@@ -200,13 +202,14 @@ def _run_to_its_end(job: dict[str, Any], child: Child, sender: Sender) -> None:
 
 
 def _check_beginnings(job: dict[str, Any]) -> None:
-    for source in _read_sources(job):
+    for source in read_sources(job):
         if source.may_end_early or source.by_time:
             check_beginning(source, job)
 
 
-def _feed(job: dict[str, Any], sender: Sender, at_exit: contextlib.ExitStack) -> None:
-    all_sources = _read_sources(job)
+def feed(job: dict[str, Any], sender: Sender, at_exit: contextlib.ExitStack) -> None:
+    """An import adds to `job` the `run`, its `only_file` if it has one, and the known `writers`."""
+    all_sources = read_sources(job)
     child, ending = Child(), Ending(job)
     for source in (one for one in all_sources if not one.only_last):
         continued.check_lasts(with_run(source.files))
@@ -225,7 +228,7 @@ def _feed(job: dict[str, Any], sender: Sender, at_exit: contextlib.ExitStack) ->
     for pattern in dict.fromkeys(source.files for source in all_sources):
         its_own = [source for source in all_sources if source.files == pattern]
         arrays = {name for source in its_own for name in source.arrays}
-        series = Series(pattern, since=since, arrays=arrays, **options)
+        series = Series(pattern, since=since, arrays=arrays, writers=job.get("writers"), **options)
         sources[series] = its_own
         at_exit.callback(series.stubs.remove)
     if job["command"] and (stale := [path for series in sources for path in series.unread()]):
@@ -268,12 +271,12 @@ def _stop(number: int, _: object) -> None:
     raise Stopped(number)
 
 
-def _decoded(value: Any) -> Any:
+def decoded(value: Any) -> Any:
     """Each letter of its texts stands for a byte."""
     if isinstance(value, dict):
-        return {key: _decoded(one) for key, one in value.items()}
+        return {key: decoded(one) for key, one in value.items()}
     if isinstance(value, list):
-        return [*map(_decoded, value)]
+        return [*map(decoded, value)]
     return os.fsdecode(value.encode("latin-1")) if isinstance(value, str) else value
 
 
@@ -282,7 +285,7 @@ def main(job_text: str) -> int:
     for number in STOP_SIGNALS:
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, _stop)
-    job = _decoded(json.loads(job_text))
+    job = decoded(json.loads(job_text))
     if job["preview"]:
         # A trial is no run, so nothing can show whose its files are.
         is_trial = "QUORRA_RUN" not in os.environ and not job["command"]
@@ -293,7 +296,7 @@ def main(job_text: str) -> int:
         with contextlib.ExitStack() as at_exit:
             if job["dir_is_scratch"]:
                 at_exit.callback(shutil.rmtree, job["dir"], ignore_errors=True)
-            _feed(job, sender, at_exit)
+            feed(job, sender, at_exit)
         return 0
     except Stopped as stop:
         # As a linked solver would die, so that the launcher alone decides who is to blame.

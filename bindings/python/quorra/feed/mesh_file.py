@@ -16,7 +16,7 @@ def _listed(meshes: list[Mesh]) -> str:
     return ", ".join(dict.fromkeys(f"'{one.name}'" for one in meshes))
 
 
-def _chosen(file: Path, sought: Sought, part: str = "", ids: str = "") -> Mesh:
+def chosen_mesh(file: Path, sought: Sought, part: str = "", ids: str = "") -> Mesh:
     every = list(open_output(file, ids).meshes(sought))
     meshes = [one for one in every if not part or f"/{part}/" in f"/{one.name}/"]
     fitting = [one for one in meshes if one.fits(sought)]
@@ -47,7 +47,7 @@ def main(file: str, size: str, at: str, units: str, part: str, ids: str) -> int:
             os.dup2(nowhere.fileno(), stream)
         try:
             sought = Sought(int(size), at == "nodes", units)
-            out.write(_chosen(Path(file), sought, part, ids).as_vtu())
+            out.write(chosen_mesh(Path(file), sought, part, ids).as_vtu())
             return 0
         except ImportError as error:
             why = f"{sys.executable} lacks {error.name}. Install that, or set QUORRA_PYTHON"

@@ -26,6 +26,10 @@ def no_cells_in(path: Path) -> BadInput:
     )
 
 
+class NoSuchArray(BadInput):
+    names: list[str]  # of those that the file has
+
+
 class Wanted(NamedTuple):
     """An array, with a value or a vector for each of `cells` cells or nodes."""
 
@@ -101,12 +105,27 @@ class Output:
         """Those that may be the study's, with their cells and nodes in the order of steps()."""
         raise NotImplementedError
 
+    def step_size(self, name: str) -> int | None:
+        """How many values a step of that array has, if the file says so without a mesh."""
+        return None
+
+    def results(self) -> list[str]:
+        """The names of the arrays that are most likely the solver's results."""
+        try:
+            next(self.steps(Wanted("\n", 0)))
+        except NoSuchArray as error:
+            return [name for name in error.names if name != self.ids]
+        return []
+
     def close(self) -> None:
         pass
 
     def lacks(self, wanted: Wanted, names: Iterable[str]) -> BadInput:
-        listed = ", ".join(sorted(set(names))[:40]) or "none"
-        return BadInput(f"{self.path} has no array '{wanted.name}'. It has: {listed}.")
+        names = sorted(set(names))
+        listed = ", ".join(names[:40]) or "none"
+        error = NoSuchArray(f"{self.path} has no array '{wanted.name}'. It has: {listed}.")
+        error.names = names
+        return error
 
     def misfit(self, wanted: Wanted, shape: tuple[int, ...]) -> BadInput:
         return BadInput(

@@ -119,7 +119,8 @@ class Sender:
             ids = own.ids() if own else np.arange(own_place["cells"])
             is_placed = own and (own is source or own.footprint.ids is not None)
             centres = own.centres_to_attach() if own and is_placed else None
-            self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres)
+            where = {"dir": self._job["dir"], "run": self._job.get("run")}
+            self.run = quorra.attach(ids, centres=centres, **where)
         if not self.is_on_own_place(source):
             self.run.attach_place(source.place, source.ids(), source.centres_to_attach())
         if source.footprint.ids is not None:  # the feed has read the whole run's files
@@ -197,4 +198,7 @@ class Sender:
                     f"the times of '{source.field}' were edited during this run.\n  Run it again."
                 )
         self.run._declare_ended()
-        print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)
+        self._finish(self.run)
+
+    def _finish(self, run: quorra.Run) -> None:
+        print(f"quorra feed: run {run.id} counts from epoch {run.finish()}.", flush=True)

@@ -26,14 +26,14 @@ from quorra.feed.ownership import Ownership
 from quorra.feed.sharing import birth_of, is_since, stamp_of, status_of
 
 
-def _parts_of(path: Path | None) -> list[Part]:
+def parts_of(path: Path | None) -> list[Part]:
     """Raises ElementTree.ParseError if the file is not whole."""
     if path and path.suffix.lower() in vtk_files.PIECED_SUFFIXES:
         return vtk_files.parts_of(path)
     return xdmf.parts_of(path) if path and path.suffix.lower() in xdmf.SUFFIXES else []
 
 
-class _Writers:
+class Writers:
     """This user's processes on this machine that had files open when this was made."""
 
     def __init__(self) -> None:
@@ -97,7 +97,8 @@ class Series:
     """The files that match one pattern, in the order of the numbers in their names.
 
     The solver began at `since`, by time_on_disk(); or that is 0, if it is not known. `arrays` are
-    the names of those that will be sent, and `ids` is for Output.
+    the names of those that will be sent, and `ids` is for Output. `writers` spares a search for
+    them, if the files had all been begun before it was made.
 
     Attributes:
         held_by: which process keeps the next file from being whole, if one does.
@@ -112,12 +113,13 @@ class Series:
         since: float,
         arrays: Collection[str] = (),
         ownership: Ownership = Ownership(),
+        writers: Writers | None = None,
     ) -> None:
         self.pattern = pattern
         self.exhausted = False
         self.held_by = ""
         self._delete, self._ids, self._since = delete, ids, since
-        self._arrays, self._ownership = arrays, ownership
+        self._arrays, self._ownership, self._writers = arrays, ownership, writers
         self._done: dict[Path, int] = {}  # in order, with the times at which they were written
         self._stamps: dict[Path, tuple[int, int] | None] = {}  # None once deleted
         self._spent: set[Path] = set()  # to be deleted
@@ -139,7 +141,7 @@ class Series:
         self.held_by = ""
         paths = self._unread_in_order(solver_has_ended)
         # One search of /proc serves for all whose next file had been seen before it.
-        writers = functools.cache(_Writers)
+        writers = functools.cache(lambda: self._writers or Writers())
         for path, following in zip(paths, [*paths[1:], None]):
             if not (following or solver_has_ended):
                 yield from self._new_frames(path)
@@ -198,10 +200,10 @@ class Series:
         needed: set[Path] = set()
         for path in (path for other in others if self._spent for path in other.unread()):
             with contextlib.suppress(ElementTree.ParseError):
-                needed.update(part.file.resolve() for part in _parts_of(path))
+                needed.update(part.file.resolve() for part in parts_of(path))
             needed.add(path.resolve())
         files = {file for file in self._spent if file.resolve() not in needed}
-        users = functools.cache(_Writers)
+        users = functools.cache(Writers)
         for file in (one for one in files if not users().of({one}, or_readers=True)):
             self.check_unchanged({file} & self._stamps.keys())
             self.stubs.replace(file)
@@ -210,7 +212,7 @@ class Series:
 
     def delete_spent(self) -> str:
         """Call once the run counts. Says why some of what was sent is left, if any is."""
-        if writer := _Writers().of(self._spent) if self._spent else "":
+        if writer := Writers().of(self._spent) if self._spent else "":
             return writer
         self.check_unchanged(self._spent & self._stamps.keys())
         while self._spent:
@@ -247,10 +249,10 @@ class Series:
         return not is_since(changed, self._since)
 
     def _take_if_whole(
-        self, path: Path, following: Path | None, ended: bool, writers: Callable[[], _Writers]
+        self, path: Path, following: Path | None, ended: bool, writers: Callable[[], Writers]
     ) -> bool:
         try:
-            parts, later_parts = _parts_of(path), _parts_of(following)
+            parts, later_parts = parts_of(path), parts_of(following)
         except ElementTree.ParseError as error:
             if ended:
                 raise BadInput(f"{path} or the file after it is not whole: {error}.") from None
@@ -274,7 +276,7 @@ class Series:
         all_went_on = not (left_over or own & later) and all(map(Path.exists, own | later))
         if not (ended or all_went_on):
             return False
-        self.held_by = (writers() if ended or not own else _Writers()).of({path} | own)
+        self.held_by = (writers() if ended or not own else Writers()).of({path} | own)
         if self.held_by:
             return False
 
@@ -314,7 +316,7 @@ class Series:
         following: Path | None,
         later: list[Part],
         ended: bool,
-        writers: Callable[[], _Writers],
+        writers: Callable[[], Writers],
     ) -> set[Path] | None:
         """Those to which its HDF5 arrays refer, which are like pieces. None until all are whole."""
         own: set[Path] = set()
@@ -325,7 +327,7 @@ class Series:
                 return own
             its_next = set(self._files_behind(following, later))
         except OSError:  # as of a file that is still being written
-            self.held_by = _Writers().of(own)
+            self.held_by = Writers().of(own)
             if ended and not self.held_by:
                 raise
             return None
@@ -342,7 +344,7 @@ class Series:
             return None
         elif any(not one.exists() or self._is_older_than_solver(one) for one in own | its_next):
             return None
-        self.held_by = (writers() if ended else _Writers()).of(own)
+        self.held_by = (writers() if ended else Writers()).of(own)
         return None if self.held_by else own
 
     def _is_ours(self, file: Path, step: Path, was_sent: bool) -> bool:

@@ -86,7 +86,7 @@ class Source:
         names = parts["norm"].split(",") if self._norm else [parts["array"] or self.field]
         self.arrays = arithmetic["names"] if arithmetic else [name.strip() for name in names]
         self._formula = arithmetic
-        vector = len(names) == 1 and (self._norm or self.component is not None)
+        self.is_vector = len(names) == 1 and (self._norm or self.component is not None)
         facts = field.get("fill_value"), tuple(field.get("grid", ())), field.get("in_degrees")
         self.misfit: Callable[[Any], str] = functools.partial(misfit, self.place)
         self._as_studys = lambda centres: centres
@@ -95,7 +95,7 @@ class Source:
             self.misfit, self._as_studys = longitudes.misfit, longitudes.as_studys
         checks = any_mesh, self.misfit, field.get("positions")
         self.footprint = Footprint(self.field, field)
-        wanted = Wanted("", self.cells, vector, *facts, *checks)
+        wanted = Wanted("", self.cells, self.is_vector, *facts, *checks)
         wanted = wanted._replace(may_be_partial=field.get("takes_footprints", False))
         self._wanted = [wanted._replace(name=name) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
@@ -117,6 +117,22 @@ class Source:
         self._seen = 0
         self._starts: set[float] = set()  # from which its files' times have counted
         self._frames = continued.Frames()
+
+    @staticmethod
+    def without_study(text: str) -> Source:
+        """Only for what the text says. Of an expression, `arrays` has the first name alone."""
+        field = {text.partition("=")[0]: {"cells": 0, "place": "", "steps": 0}}
+        name = re.search(r":=.*?(?<![\w.])([A-Za-z_]\w*)\b(?!\s*\()", text)
+        return Source(text, field, arithmetic=name and {"names": [name[1]]})
+
+    def chosen_of(self, steps: list[When]) -> list[When]:
+        """Of all that its files have."""
+        chosen = self._chosen
+        return steps[-1:] if self.only_last else steps[chosen.start : chosen.stop : chosen.step]
+
+    def plain_units(self, step: Step) -> str:
+        """Those of its values, if they are those of that step of its first array."""
+        return "" if self._formula else step.units
 
     def steps_in(self, output: Output) -> Iterator[Any]:
         """The values of those to send now."""

@@ -1,0 +1,206 @@
+"""The keys of a study file that the runs' own files show: the cells, steps, times and units."""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import dataclasses
+from pathlib import Path
+from typing import Any, Iterator
+
+import numpy as np
+
+from quorra.errors import BadInput
+from quorra.feed import clock, patterns
+from quorra.feed.agreement import in_units_of
+from quorra.feed.import_files import Finished
+from quorra.feed.mesh_file import chosen_mesh
+from quorra.feed.meshes import Sought
+from quorra.feed.order import in_order
+from quorra.feed.output import NoSuchArray, Output, Step, Wanted, When
+from quorra.feed.series import open_output
+from quorra.feed.source import Source
+
+READING_ERRORS = OSError, EOFError, LookupError, RuntimeError, ValueError
+_SAMPLED_RUNS = 3  # so that one which was cut short does not set the study's steps
+_MOST_TRIED = 12
+_STUDY_FILE = "Give `cells` and `steps` in a study file, with --study."
+
+
+@dataclasses.dataclass
+class _Seen:
+    """One field of one run."""
+
+    file: Path
+    size: int
+    first: Step
+    times: list[When]
+    has_gaps: bool
+
+
+def _spread(runs: list[Finished]) -> Iterator[Finished]:
+    chosen = [runs[0], runs[-1], runs[len(runs) // 2], *runs[1:_MOST_TRIED]]
+    return iter({one.path: one for one in chosen}.values())
+
+
+def only_field(runs: list[Finished], ids: str) -> str:
+    """The --field that is meant, if the files have one result."""
+    errors = []
+    for run in _spread(runs):
+        try:
+            with contextlib.closing(open_output(Path(run.shown), ids)) as output:
+                names = output.results()
+        except READING_ERRORS as error:
+            errors.append(f"{run.shown} cannot be read: {error}")
+            continue
+        if len(names) != 1:
+            raise BadInput(
+                f"{run.shown} has these arrays: {', '.join(names) or 'none'}.\n  Name each one that "
+                f"you want mapped, as in --field 'depth={(names or ['H'])[0]}'."
+            )
+        name = "".join(it if it.isascii() and it.isalnum() else "_" for it in Path(names[0]).name)
+        return f"{name}={names[0]}"
+    raise BadInput(errors[0])
+
+
+def _size_in(output: Output, name: str, is_vector: bool) -> int:
+    if not is_vector and (size := output.step_size(name)):
+        return size
+    for mesh in output.meshes(Sought(0, False, "")):
+        for size in mesh.cells, mesh.nodes:
+            try:
+                next(output.steps(Wanted(name, size, is_vector, any_mesh=True)))
+                return size
+            except NoSuchArray:
+                raise
+            except BadInput:
+                continue
+    raise BadInput(f"{output.path} does not say which axes of '{name}' are cells.\n  {_STUDY_FILE}")
+
+
+def _look_at(run: Finished, source: Source, job: dict[str, Any]) -> _Seen:
+    files = [Path(run.shown)]
+    if files[0].is_dir():
+        pattern = f"{run.shown}/{source.files}"
+        found = map(Path, patterns.matches(pattern))
+        files = in_order(pattern, {one: one.stat().st_mtime_ns for one in found})
+    seen = None
+    for file in files:
+        with contextlib.closing(open_output(file, job["ids"])) as output:
+            size = seen.size if seen else _size_in(output, source.arrays[0], source.is_vector)
+            wanted = Wanted(source.arrays[0], size, source.is_vector)
+            for step in output.steps(wanted._replace(any_mesh="--any-mesh" in job["for_the_feed"])):
+                if not seen:
+                    centres = step.centres()
+                    seen = _Seen(file, size, step._replace(centres=lambda: centres), [], False)
+                seen.times.append(step.when)
+                seen.has_gaps |= np.ma.is_masked(step.values) or bool(np.isnan(step.values).any())
+    if not seen or not source.chosen_of(seen.times):
+        raise BadInput(f"{run.shown} has no step of '{source.field}'.")
+    seen.times = source.chosen_of(seen.times)
+    return seen
+
+
+def _usual(runs: list[Finished], source: Source, job: dict[str, Any]) -> list[_Seen]:
+    """Those of a few runs that have the commonest shape."""
+    by_shape, errors = collections.defaultdict(list), []
+    for run in _spread(runs):
+        try:
+            seen = _look_at(run, source, job)
+            by_shape[seen.size, len(seen.times)].append(seen)
+        except READING_ERRORS as error:
+            is_ours = isinstance(error, BadInput)
+            errors.append(str(error) if is_ours else f"{run.shown} cannot be read: {error}")
+        if max(map(len, by_shape.values()), default=0) > _SAMPLED_RUNS // 2:
+            break
+    if not by_shape:
+        raise BadInput(errors[0])
+    return by_shape[max(by_shape, key=lambda shape: (len(by_shape[shape]), shape))]
+
+
+def _time(sample: list[_Seen]) -> dict[str, Any] | None:
+    first, *_ = whens = sample[0].times
+    word = clock.split_units(first.units)[0]
+    times = np.array([in_units_of(one, first).time for one in whens], float)
+    if len(times) < 2 or not clock.seconds_in(word) or not (np.diff(times) > 0).all():
+        return None
+    is_shared = all(one.times[0][:2] == first[:2] for one in sample)
+    if is_shared and first.calendar in ("", "standard", "gregorian", "proleptic_gregorian"):
+        return {"times": times.tolist(), "units": first.units}
+    return {"times": (times - times[0]).tolist(), "units": word}
+
+
+def even_grid(centres: Any) -> dict[str, Any] | None:
+    """The [mesh] that has these centres, in this order, if it is a grid of x and y."""
+    if centres is None or centres.shape[1] < 2 or np.ptp(centres[:, 2:], axis=0).any():
+        return None
+    axes = [np.unique(centres[:, axis]) for axis in (0, 1)]
+    if min(map(len, axes)) < 2 or len(axes[0]) * len(axes[1]) != len(centres):
+        return None
+    spacing = np.array([np.ptp(one) / (len(one) - 1) for one in axes], float)
+    even = np.meshgrid(*(np.linspace(one[0], one[-1], len(one)) for one in axes))
+    if (abs(np.stack(even, -1).reshape(-1, 2) - centres[:, :2]) > 1e-3 * spacing).any():
+        return None
+    origin = centres[0, :2] - spacing / 2
+    return {"shape": [*map(len, axes)], "origin": origin.tolist(), "spacing": spacing.tolist()}
+
+
+def _place(seen: _Seen, ids: str, mesh_file: Path) -> dict[str, Any]:
+    with contextlib.closing(open_output(seen.file, ids)) as output:
+        try:
+            every = list(output.meshes(Sought(seen.size, False, "")))
+        except BadInput:
+            every = []
+        fitting = [one for one in every if seen.size in (one.cells, one.nodes)]
+        if not fitting:
+            return {"cells": seen.size}
+        sought = Sought(seen.size, fitting[0].cells != seen.size, fitting[0].units)
+    units = {"units": sought.units} if sought.units else {}
+    if not sought.at_nodes and seen.first.directions and (grid := even_grid(seen.first.centres())):
+        return {"cells": seen.size, "mesh": grid | units}
+    mesh_file.write_bytes(chosen_mesh(seen.file, sought, ids=ids).as_vtu())
+    return {"nodes" if sought.at_nodes else "cells": seen.size, "mesh": {"file": mesh_file} | units}
+
+
+def _check_are_runs(runs: list[Finished], sample: list[_Seen]) -> None:
+    """Files of one step each may be the steps of a run, whose percentiles would mean nothing."""
+    folders = collections.Counter(Path(one.name).parent for one in runs)
+    are_grouped = 1 < len(folders) < len(runs)
+    if are_grouped or len({one.times[0].time for one in sample}) > 1:
+        raise BadInput(
+            f"{sample[0].file} and the others have one step each, and may be the steps of a run."
+            "\n  If so, match each run's folder, and give --field 'depth=out-*.vtu:ARRAY'. If each "
+            "is a whole run, say `steps = 1` in a study file, with --study."
+        )
+
+
+def keys_of(
+    runs: list[Finished], sources: list[Source], job: dict[str, Any], mesh_file: Path
+) -> dict[str, Any]:
+    """For a new study. A mesh that is no grid is written to `mesh_file`."""
+    given, samples = job["keys"], {one.field: _usual(runs, one, job) for one in sources}
+    main = max(samples.values(), key=lambda sample: len(sample[0].times))
+    keys: dict[str, Any] = {"steps": len(main[0].times), "time": _time(main), "fields": {}}
+    are_files = main[0].file.name in {Path(one.shown).name for one in runs}
+    if are_files and keys["steps"] == 1 and "steps" not in given:
+        if not any(one.only_last for one in sources):
+            _check_are_runs(runs, main)
+    for source in sources:
+        seen = (sample := samples[source.field])[0]
+        field = keys["fields"][source.field] = {"units": source.plain_units(seen.first) or None}
+        if seen.size != main[0].size:
+            raise BadInput(
+                f"'{source.field}' has {seen.size} values in a step, and another field has "
+                f"{main[0].size}.\n  Describe their [places] in a study file, with --study."
+            )
+        if len(seen.times) != keys["steps"]:
+            field |= {"steps": len(seen.times), "time": _time(sample)}
+        stated = given.get("fields", {}).get(source.field, {}) | job["of_new_fields"]
+        if "missing" not in stated and (gaps := [one for one in sample if one.has_gaps]):
+            raise BadInput(
+                f"'{source.arrays[0]}' in {gaps[0].file} has NaN or masked values.\n  Say what "
+                "they stand for: --missing 0, if that is dry ground and the field is a depth."
+            )
+    if {"file", "shape"} & given.get("mesh", {}).keys() or "--any-mesh" in job["for_the_feed"]:
+        return keys | {"cells": main[0].size}
+    return keys | _place(main[0], job["ids"], mesh_file)

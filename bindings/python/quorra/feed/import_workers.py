@@ -1,0 +1,88 @@
+"""The processes that read the runs' files and send them. Each takes one run after another."""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import multiprocessing
+import os
+import signal
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any, Iterable, Sequence
+
+import quorra
+from quorra.errors import BadInput
+from quorra.feed.child import PR_SET_PDEATHSIG
+from quorra.feed.import_files import Finished, as_pattern, stamp_of_all
+from quorra.feed.main import feed
+from quorra.feed.sender import Sender
+
+_FOR_EACH_CORE = 6  # a small run spends most of its time waiting for its acknowledgment
+_MOST_WORKERS = 64
+_HELD_BYTES = 1 << 30  # by all of them, since each keeps its run until then
+_BYTES_OF_A_CELL = 200  # for its id, its centre, and the copies of a step
+
+_job: dict[str, Any] = {}  # the feed's; a fork hands it on
+_in_hand: Any = None
+
+
+def usual_workers(fields: Iterable[dict[str, Any]]) -> int:
+    size = sum(one["cells"] * (4 * one["steps"] + _BYTES_OF_A_CELL) for one in fields)
+    cores = len(os.sched_getaffinity(0))
+    return max(2, min(_FOR_EACH_CORE * cores, _MOST_WORKERS, _HELD_BYTES // size))
+
+
+def _begin(parent: int) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent lets the runs in hand count
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+class Workers(ProcessPoolExecutor):
+    """For `send_files`, with the ids of runs below `runs`."""
+
+    def __init__(self, job: dict[str, Any], count: int, runs: int) -> None:
+        global _job, _in_hand
+        context = multiprocessing.get_context("fork")
+        _job, _in_hand = job, context.RawArray(ctypes.c_bool, runs)
+        super().__init__(count, context, _begin, (os.getpid(),))
+
+    def in_hand(self) -> list[int]:
+        """The runs that were being read when a worker died."""
+        return [run for run, is_so in enumerate(_in_hand) if is_so]
+
+
+class _Checked(Sender):
+    def __init__(self, job: dict[str, Any], found: Finished, within: Sequence[str]) -> None:
+        super().__init__(job)
+        self._found, self._within = found, within
+
+    def check_files(self) -> None:
+        files = self._found.files(self._within)
+        if writer := self._job["writers"].of(set(files)):
+            raise BadInput(f"{writer}. Import it once that has ended.")
+        if stamp_of_all(files) != self._found.stamp:
+            raise BadInput("it has changed since the import began. Import it once it is whole.")
+
+    def _finish(self, run: quorra.Run) -> None:
+        self.check_files()
+        run.finish()
+
+
+def send_files(run: int, found: Finished, within: Sequence[str]) -> None:
+    job = _job | {"run": run, "only_file": "" if within else as_pattern(found)}
+    sender = _Checked(job, found, within)
+    _in_hand[run] = True
+    try:
+        os.chdir(found.path if within else Path(found.path).parent)
+        sender.check_files()
+        with contextlib.ExitStack() as at_exit:
+            feed(job, sender, at_exit)
+    except Exception as error:
+        sender.abandon(str(error))
+        raise
+    finally:
+        sender.abandon("it has ended")  # which frees one that has counted
+        _in_hand[run] = False

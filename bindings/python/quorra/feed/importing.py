@@ -1,0 +1,432 @@
+"""`quorra import`: counts runs that have already finished. docs/guide/import.md is the guide."""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import copy
+import itertools
+import json
+import os
+import signal
+import sys
+import tempfile
+from concurrent.futures import BrokenExecutor, Executor, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+from quorra._api import Api
+from quorra._attempts import Attempts
+from quorra._command import run_program
+from quorra._samples import Table
+from quorra.errors import BadInput, QuorraError, RunsFailed
+from quorra.feed import import_files, import_keys
+from quorra.feed.import_files import Finished, Row
+from quorra.feed.import_kept import KeptRuns
+from quorra.feed.import_record import Matching, Record
+from quorra.feed.import_workers import Workers, send_files, usual_workers
+from quorra.feed.main import decoded, read_sources
+from quorra.feed.series import Writers
+from quorra.feed.source import Source
+from quorra.study import as_toml, export_and_stop, give_table, lock_folder
+
+_INCOMPLETE, _REFUSED, _INTERRUPTED = 1, 2, 130  # as for the other commands
+_RESERVED = "run", "attempt", "home", "file"  # as names of the study's parameters
+_MOST_LISTED = 10
+_PAGE = 1000
+
+
+def _progress(what: str, total: int) -> Any:
+    """It shows only on a terminal."""
+    from tqdm import tqdm
+
+    tqdm.monitor_interval = 0  # a thread of its own could hold a lock when the workers fork
+    return tqdm(desc=what, total=total, unit=" runs", disable=None, leave=False)
+
+
+def _merged(keys: dict[str, Any], over: dict[str, Any]) -> dict[str, Any]:
+    both = (name for name in over if isinstance(keys.get(name), dict) and name != "time")
+    return keys | over | {name: _merged(keys[name], over[name]) for name in both}
+
+
+def _with_paths_from(home: Path, keys: dict[str, Any]) -> dict[str, Any]:
+    def placed(name: str, value: Any) -> Any:
+        if name in ("file", "table") and isinstance(value, str):
+            return str(home / value)
+        return _with_paths_from(home, value) if isinstance(value, dict) else value
+
+    return {name: placed(name, value) for name, value in keys.items()}
+
+
+class _Import:
+    """`job` is what src/cli/import.cpp makes.
+
+    A study that it begins gets a row of its table for each file. Any other has runs of its own,
+    and the files must say which they are.
+    """
+
+    def __init__(self, job: dict[str, Any], at_exit: contextlib.ExitStack) -> None:
+        self._job, self._at_exit = job, at_exit
+        self._directory = Path(job["dir"]).resolve()
+        self._folder = self._directory / "import"
+        job["keys"] = _with_paths_from(Path(job["study_file"]).absolute().parent, job["keys"])
+        self._record = self._saved_record()
+        is_planned = "count" in job["keys"].get("runs", {})
+        self._has_own_file = is_planned or (job["has_begun"] and not self._record.keys)
+        self._fields: list[str] = job["fields"] or self._record.fields
+        self._left_out: list[tuple[Finished, str]] = []
+        self._was_up = False
+
+    def run(self) -> int:
+        found = self._find()
+        if "table" in self._job and not self._has_own_file:
+            self._give_inputs(found)
+        lock_folder(self._folder, "an import")
+        self._record = self._saved_record()
+        self._was_up = self._job["has_begun"] and self._api().is_running()
+        if self._has_own_file:
+            self._start_own()
+        elif self._job["has_begun"]:
+            self._record.keys = self._keys(self._record.keys)
+            self._start_ours(self._saved_record())
+        else:
+            self._record.keys = self._keys(self._keys_shown_by(found))
+        counted = self._counted() if self._job["has_begun"] or self._has_own_file else set()
+        runs = self._give_ids(found, counted)
+        waiting = {run: one for run, one in runs.items() if run not in counted}
+        errors = self._send(waiting) if waiting else {}
+        self._left_out += ((runs[run], _reason(error)) for run, error in errors.items())
+        if not self._job["has_command"]:  # or its launcher may yet make them
+            for first in range(0, len(errors), _PAGE):
+                self._api().json("/v1/cancellations", {"runs": [*errors][first : first + _PAGE]})
+        total = self._api().json("/v1/status")["committed"]
+        self._report(len(waiting) - len(errors), len(runs) - len(waiting), total)
+        return _INCOMPLETE if self._left_out else 0
+
+    def _saved_record(self) -> Record:
+        return Record.read(self._folder / "runs.json") if self._job["has_begun"] else Record()
+
+    def _api(self) -> Api:
+        return Api.of_directory(self._directory, None)
+
+    def _counted(self) -> set[int]:
+        return set(self._api().json("/v1/manifest")["run_ids"])
+
+    def _find(self) -> list[Finished]:
+        are_folders = any(":" in _after_name(one).partition("@")[0][1:] for one in self._fields)
+        return import_files.find_runs(self._job["patterns"], are_folders, self._directory)
+
+    def _field_options(self, found: Finished) -> list[str]:
+        """As the feed takes them. It is told the name of a run's only file apart from these."""
+        if os.path.isdir(found.path):
+            return self._fields
+        options = []
+        for text in self._fields:
+            name, rest = _name_in(text), _after_name(text)
+            options.append(f"{name}=-{':' * (rest[:1] not in '@:')}{rest}")
+        return options
+
+    def _keys_shown_by(self, found: list[Finished]) -> dict[str, Any]:
+        given = self._job["keys"]
+        made = {"derive", "expression", "total"}
+        sent = [name for name, one in given.get("fields", {}).items() if not made & one.keys()]
+        self._fields = self._fields or sent or [import_keys.only_field(found, self._job["ids"])]
+        options = self._field_options(found[0])
+        sources = [Source.without_study(text) for text in options]
+        if {"cells", "nodes"} & given.keys() and "steps" in given:
+            return {"fields": {one.field: {} for one in sources}}
+        keys = import_keys.keys_of(found, sources, self._job, self._folder / "mesh.vtu")
+        return {name: keys[name] for name in keys if name != "cells" or "nodes" not in given}
+
+    def _keys(self, known: dict[str, Any]) -> dict[str, Any]:
+        given = {name: one for name, one in self._job["keys"].items() if name != "design"}
+        keys = _merged({"name": self._directory.name} | known, given)
+        for name in map(_name_in, self._fields):
+            keys["fields"][name] = keys["fields"].get(name, {}) | self._job["of_new_fields"]
+        return json.loads(json.dumps(keys, default=str))
+
+    def _table_rows(self) -> list[Row]:
+        names, *rows = self._job["table"]
+        return [dict(zip(names, row)) for row in rows]
+
+    def _give_inputs(self, found: list[Finished]) -> None:
+        every, table = self._table_rows(), self._job["table_file"]
+        rows, naming = import_files.rows_of(found, every, table)
+        for one, row in zip(found, rows):
+            one.inputs = _as_inputs(row, naming)
+        if unused := len(every) - len(rows):
+            print(f"warning: {unused} of the rows of {table} have no file.", file=sys.stderr)
+
+    def _stop_at_exit(self) -> None:
+        if not self._was_up:
+            self._at_exit.callback(export_and_stop, self._directory)
+        self._was_up = True
+
+    def _start_own(self) -> None:
+        if self._job["of_new_fields"] or self._job["keys"] and "runs" not in self._job["keys"]:
+            raise BadInput(
+                f"the study in {self._directory} has a whole study file of its own.\n  Put its "
+                "keys there, and leave out --absolute-error, --missing and any other --study."
+            )
+        if self._job["study_file"]:
+            run_program(self._directory, "up", self._job["study_file"])
+        elif not self._was_up:
+            run_program(self._directory, "server")
+        self._stop_at_exit()
+
+    def _start_ours(self, before: Record) -> None:
+        """The record is saved first, so that no run's id is given twice."""
+        entries = self._record.entries
+        names = list(entries[0].inputs)
+        rows = [[_as_text(it.first_name), *(it.inputs[name] for name in names)] for it in entries]
+        self._record.save(self._folder / "runs.json")
+        try:
+            give_table(self._folder, as_toml(self._record.keys), Table(["file", *names], rows))
+        except BadInput:
+            before.save(self._folder / "runs.json")
+            raise
+        self._stop_at_exit()
+
+    def _own_runs(self) -> Iterator[Row]:
+        first = 0
+        while first is not None:
+            page = self._api().json(f"/v1/runs?limit={_PAGE}&first={first}")
+            for run in page["runs"]:
+                yield {"run": str(run["run"])} | {k: str(v) for k, v in run["parameters"].items()}
+            first = page["next"]
+
+    def _ids_in_own(self, found: list[Finished], counted: set[int]) -> Callable[[Finished], int]:
+        own = list(self._own_runs())
+        if len(own[0]) == 1 and not (found[0].filled or self._job["has_command"]):
+            if "table" not in self._job:  # the runs are all alike, so any id will do
+                taken = counted | {entry.run for entry in self._record.entries}
+                free = (run for run in itertools.count() if run not in taken)
+                return lambda _: next(free)
+        if "table" in self._job:
+            given = import_files.rows_of(found, self._table_rows(), self._job["table_file"])[0]
+            for one, row in zip(found, given):
+                one.filled = {name: value for name, value in row.items() if name in own[0]}
+            if not found[0].filled:
+                raise BadInput(
+                    f"{self._job['table_file']} has none of the study's columns: "
+                    f"{', '.join(own[0])}.\n  Add the column run, with each file's run."
+                )
+        for one, row in zip(found, import_files.rows_of(found, own, "the study's table")[0]):
+            one.inputs = {"run": row["run"]}
+        return lambda one: int((one.inputs or {})["run"])
+
+    def _new_row(self, found: Finished) -> int:
+        entries = self._record.entries
+        if entries and (found.inputs or {}).keys() != entries[0].inputs.keys():
+            raise BadInput(
+                f"the study's runs have the inputs {list(entries[0].inputs)}, and {found.shown} "
+                f"would have {list(found.inputs or {})}.\n  Nothing was imported. Give a --table "
+                "with the same columns, or another --dir."
+            )
+        return len(entries)
+
+    def _within(self, found: Finished) -> list[str]:
+        is_folder = os.path.isdir(found.path)
+        return [Source.without_study(text).files for text in self._fields if is_folder]
+
+    def _with_digests(self, found: list[Finished]) -> list[Finished]:
+        """A file is read for its digest only if it is new, or its size or times have changed."""
+        known = {(entry.path, entry.stamp): entry.digest for entry in self._record.entries}
+        within = self._within(found[0])
+
+        def look(one: Finished) -> str:
+            try:
+                if not (files := one.files(within)):
+                    return "it has none of the fields' files." if within else "it is no file."
+                one.stamp = import_files.stamp_of_all(files)
+                one.digest = known.get((one.path, one.stamp)) or import_files.digest_of_all(files)
+                return "" if any(it.stat().st_size for it in files) else "it is empty."
+            except (OSError, BadInput) as error:
+                return _reason(error)
+
+        faults = []
+        threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)))
+        with contextlib.ExitStack() as stack:
+            stack.callback(threads.shutdown, cancel_futures=True)
+            bar = stack.enter_context(_progress("checking", len(found)))
+            for fault in threads.map(look, found):
+                faults.append(fault)
+                bar.update()
+        self._left_out += ((one, fault) for one, fault in zip(found, faults) if fault)
+        return [one for one, fault in zip(found, faults) if not fault]
+
+    def _give_ids(self, found: list[Finished], counted: set[int]) -> dict[int, Finished]:
+        before = copy.deepcopy(self._record)
+        new_id = self._ids_in_own(found, counted) if self._has_own_file else self._new_row
+        matching = Matching(self._record.entries, counted, new_id, self._job["as_new"])
+        matching.match(self._with_digests(found))
+        self._left_out += matching.doubts
+        if not self._has_own_file and len(self._record.entries) > len(before.entries):
+            self._record.fields = self._record.fields or self._fields
+            self._start_ours(before)
+        elif self._record.entries:
+            self._record.save(self._folder / "runs.json")
+        else:
+            raise BadInput(f"{self._left_out[0][0].shown}: {self._left_out[0][1]}")
+        needed = max(matching.runs, default=0) + 1
+        if needed > self._api().json("/v1/status")["settings"]["run_count"]:
+            self._api().json("/v1/settings", {"run_count": needed})
+        return matching.runs
+
+    def _feeds_job(self, found: Finished) -> dict[str, Any]:
+        if not self._fields:
+            fields = self._api().json("/v1/study")["fields"]
+            self._fields = [one["name"] for one in fields if not one["derived"]]
+        options = [f"--field={text}" for text in self._field_options(found)]
+        options += [f"--{name}={self._job[name]}" for name in ("ids", "ended") if self._job[name]]
+        with tempfile.TemporaryDirectory() as folder:
+            options += ["--own-files", f"--describe-in={folder}", *self._job["for_the_feed"]]
+            job = decoded(json.loads(run_program(self._directory, "feed", *options)))
+            read_sources(job)  # a mistake in them is then reported once
+        return job | {"writers": Writers()}
+
+    def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
+        """Returns why each that failed did."""
+        first = next(iter(runs.values()))
+        job, within = self._feeds_job(first), self._within(first)
+        count = min(self._job["jobs"] or usual_workers(job["fields"].values()), len(runs))
+        errors: dict[int, BaseException] = {}
+        batches = collections.deque([list(runs)])
+        with _progress("importing", len(runs)) as bar:
+            while batches:
+                ids = batches.popleft()
+                with Workers(job, min(count, len(ids)), max(ids) + 1) as workers:
+                    try:
+                        errors |= self._attempt(
+                            workers, send_files, {run: (runs[run], within) for run in ids}, bar
+                        )
+                    except BrokenExecutor:  # a library may crash on a damaged file
+                        suspects = workers.in_hand()
+                        if not suspects:
+                            raise QuorraError("a worker was killed. Repeat the command.") from None
+                        if len(ids) == 1:
+                            errors[ids[0]] = BadInput("its reader crashed, or ran out of memory.")
+                        else:
+                            rest = [run for run in ids if run not in suspects]
+                            batches += [[run] for run in suspects] + [rest] * bool(rest)
+        counted = self._counted()
+        return {run: error for run, error in sorted(errors.items()) if run not in counted}
+
+    def _attempt(
+        self, executor: Executor, call: Callable[..., None], arguments: dict[int, Any], bar: Any
+    ) -> dict[int, BaseException]:
+        attempts = Attempts(self._api(), executor, False, (BadInput,), lambda _: bar.update())
+        try:
+            attempts.make(call, list(arguments), list(arguments.values()).__getitem__)
+        except RunsFailed as failure:
+            return failure.errors
+        return {}
+
+    def _report(self, new: int, old: int, total: int) -> None:
+        lines = [f"{one.shown}: {why}" for one, why in self._left_out]
+        listing = self._folder / "left-out.txt"
+        listing.write_bytes(os.fsencode("".join(f"{line}\n" for line in lines)))
+        for line in lines[:_MOST_LISTED]:
+            print(f"error: {line}", file=sys.stderr)
+        if len(lines) > _MOST_LISTED:
+            print(f"{listing} has all {len(lines)}.", file=sys.stderr)
+        print(
+            f"{self._directory.name}: {new} runs imported, {old} had counted before, "
+            f"{len(lines)} left out. The maps have {total} runs.",
+            flush=True,
+        )
+
+
+class _ImportOfKept(_Import):
+    """With --from."""
+
+    _kept: KeptRuns
+
+    def _find(self) -> list[Finished]:
+        source = Path(self._job["from"]).resolve()
+        if not Api.of_directory(source, None).is_running():
+            run_program(source, "server")
+            self._at_exit.callback(run_program, source, "down")
+        self._kept = KeptRuns(source, self._job["fields"])
+        self._fields = self._kept.chosen
+        if self._kept.is_weighted() and "weights" not in self._job["keys"] | self._record.keys:
+            raise BadInput(
+                f"the runs of {source} have weights, which the maps would lose.\n  Give the new "
+                "study its [weights] in a study file, with --study."
+            )
+        found = self._kept.found()
+        for one in found:
+            one.inputs = _as_inputs(one.inputs or {}, ["file"])
+        return found
+
+    def _keys_shown_by(self, found: list[Finished]) -> dict[str, Any]:
+        return self._kept.keys(self._job.get("mesh"), self._folder / "mesh.vtu")
+
+    def _ids_in_own(self, found: list[Finished], counted: set[int]) -> Callable[[Finished], int]:
+        if len(next(self._own_runs())) > 1 or self._job["has_command"]:
+            raise BadInput(
+                f"the study in {self._directory} has inputs or a command of its own, so it cannot "
+                "take another's runs.\n  Import both studies into a new --dir."
+            )
+        return super()._ids_in_own(found, counted)
+
+    def _with_digests(self, found: list[Finished]) -> list[Finished]:
+        if self._job["has_begun"] or self._has_own_file:
+            self._kept.check_fits(self._api().json("/v1/study"))
+        return found
+
+    def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
+        study, centres = self._api().json("/v1/study"), self._kept.centres()
+        count = self._job["jobs"] or usual_workers(study["fields"])
+        arguments = {run: (one, self._directory, centres) for run, one in runs.items()}
+        with _progress("importing", len(runs)) as bar, ThreadPoolExecutor(count) as threads:
+            return self._attempt(threads, self._kept.send, arguments, bar)
+
+
+def _as_inputs(row: Row, but: list[str]) -> Row:
+    return {"table_" * (name in _RESERVED) + name: row[name] for name in row if name not in but}
+
+
+def _name_in(field: str) -> str:
+    return field.partition("=")[0].partition("@")[0]
+
+
+def _after_name(field: str) -> str:
+    """All of a --field that follows FIELD=, or the @STEPS of one that has no array."""
+    name, equals, rest = field.partition("=")
+    return rest if equals else "".join(name.partition("@")[1:])
+
+
+def _as_text(name: str) -> str:
+    """A file's name may be in any encoding, and a table is in UTF-8."""
+    return os.fsencode(name).decode(errors="backslashreplace")
+
+
+def _reason(error: BaseException) -> str:
+    return str(error) if isinstance(error, (QuorraError, OSError)) else repr(error)
+
+
+def main(descriptor: str) -> int:
+    """That file has the JSON that src/cli/import.cpp makes. Returns the exit code."""
+    with open(int(descriptor), "rb") as stream:
+        job = decoded(json.load(stream))
+    job["keys"] = json.loads(job["keys"])
+    for name in "QUORRA_RUN", "QUORRA_CLAIM", "QUORRA_RESTART_DIR", "QUORRA_WORK_DIR":
+        os.environ.pop(name, None)
+    os.environ.update(HDF5_USE_FILE_LOCKING="FALSE", NCRCENV_IGNORE="1")
+    sys.stdout.reconfigure(errors="surrogateescape")  # type: ignore[union-attr]
+    for number in signal.SIGTERM, signal.SIGHUP:
+        if signal.getsignal(number) != signal.SIG_IGN:
+            signal.signal(number, signal.default_int_handler)
+    try:
+        with contextlib.ExitStack() as at_exit:
+            return (_ImportOfKept if job["from"] else _Import)(job, at_exit).run()
+    except KeyboardInterrupt:
+        print("Interrupted. Give the same command again to go on.", file=sys.stderr)
+        return _INTERRUPTED
+    except ImportError as error:
+        why = f"{sys.executable} lacks {error.name}.\n  Install that, or set QUORRA_PYTHON."
+    except (QuorraError, OSError) as error:
+        why = str(error)
+    print(f"error: {why}", file=sys.stderr)
+    return _REFUSED

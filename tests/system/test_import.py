@@ -1,0 +1,226 @@
+"""`quorra import` counts each finished run once, with its own row of the table."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Iterator
+
+import meshio
+import netCDF4
+import numpy as np
+import pytest
+
+import quorra
+from quorra._api import Api
+from quorra._command import find_program, run_program
+from quorra.feed.import_files import Finished, find_runs, rows_of
+from quorra.feed.import_record import Entry, Matching
+from support.synthetic import Array
+
+SHAPE, ERROR = (4, 5, 6), 0.01
+KEPT = "[fields.depth]\nkeep_values = true\n"
+
+
+def flood(seed: int) -> Array:
+    return np.random.default_rng(seed).uniform(0, 3, SHAPE).astype("f4")
+
+
+def save(file: str, values: Array) -> None:
+    """With y falling, as in most rasters."""
+    Path(file).parent.mkdir(exist_ok=True)
+    with netCDF4.Dataset(file, "w") as data:
+        for name, size, step in zip(("time", "y", "x"), values.shape, (60, -5, 5)):
+            data.createDimension(name, size)
+            axis = data.createVariable(name, "f8", (name,))
+            axis[:], axis.units = np.arange(size) * step, "s" if name == "time" else "m"
+        depth = data.createVariable("depth", "f4", ("time", "y", "x"))
+        depth[:], depth.units = values[:, ::-1], "m"
+
+
+def command(*words: str, into: str = "study") -> list[str]:
+    return [str(find_program()), "import", *words, "--dir", into]
+
+
+def imported(*words: str, into: str = "study", code: int = 0) -> str:
+    done = subprocess.run(command(*words, into=into), capture_output=True, text=True)
+    assert done.returncode == code, done.stderr
+    return done.stdout + done.stderr
+
+
+def assert_maps_of(seeds: Any, directory: str = "study") -> Any:
+    maps = quorra.open(directory)
+    exact = np.percentile([*map(flood, seeds)], maps.percentile, axis=0, method="inverted_cdf")
+    assert maps.sizes["run"] == len(seeds)
+    assert np.abs(maps.depth.values.reshape(exact.shape) - exact).max() <= ERROR
+    return maps
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    monkeypatch.chdir(tmp_path)
+    yield
+    for secret in tmp_path.glob("*/secret"):
+        run_program(secret.parent, "down")
+
+
+def test_a_folder_of_files_is_enough_and_bad_files_are_left_out_until_mended() -> None:
+    for seed in range(12):
+        save(f"runs/débit [{seed}] @a:b.nc", flood(seed))
+    save("runs/a short one.nc", flood(12)[:2])
+    save("runs/diverged.nc", flood(13) * np.inf)
+    Path("runs/torn.nc").write_bytes(Path("runs/diverged.nc").read_bytes()[:900])
+    said = imported("runs", f"--absolute-error={ERROR}", code=1)
+    assert "12 runs imported, 0 had counted before, 3 left out" in said
+    assert "2 of the 4 steps" in said and "runs/torn.nc: " in said and "runs/diverged.nc: " in said
+    maps = assert_maps_of(range(12))
+    assert maps.time.values.tolist() == [0, 60, 120, 180] and maps.depth.units == "m"
+    assert maps.cell_y.values[[0, -1]].tolist() == [-20, 0] and maps.sizes["failed_run"] == 3
+
+    for seed, name in enumerate(("a short one", "diverged", "torn"), 12):
+        save(f"runs/{name}.nc", flood(seed))
+    Path("runs/débit [0] @a:b.nc").rename("runs/renamed.nc")
+    Path("runs").rename("moved")
+    assert "3 runs imported, 12 had counted before, 0 left out" in imported("moved/*.nc")
+    assert assert_maps_of(range(15)).sizes["failed_run"] == 0
+
+
+def test_each_run_gets_its_own_row_and_another_study_can_take_the_kept_values() -> None:
+    Path("kept.toml").write_text(KEPT)
+    rows = [f"{seed},5;C:\\Floods\\RUN_{seed}.nc\r\n" for seed in (10, 2, 7, 1, 30)]
+    Path("inputs.csv").write_text("".join(["inflow;result\r\n", *rows]), "utf-16")
+    for seed in 10, 2, 7:
+        save(f"runs/run_{seed}.nc", flood(seed))
+    assert "2 of the rows" in imported("runs/*.nc", "--table=inputs.csv", "--study=kept.toml")
+    assert "3 runs imported" in imported("--from=study", into="joined")
+    for seed in 1, 30:
+        save(f"runs/run_{seed}.nc", flood(seed))
+    assert "would have []" in imported("runs/*.nc", code=2)
+    assert "2 runs imported, 3 had" in imported("runs/*.nc", "--table=inputs.csv")
+    assert "2 runs imported, 3 had" in imported("--from=study", into="joined")
+    for directory in "study", "joined":
+        maps = assert_maps_of((10, 2, 7, 1, 30), directory)
+        expected = [flood(int(inflow)).ravel() for inflow in maps.parameter_inflow]
+        assert np.array_equal(maps.depth_values.values.reshape(5, -1), expected)
+
+
+def test_an_import_that_is_killed_goes_on_in_a_study_that_is_up() -> None:
+    for seed in range(40):
+        save(f"runs/{seed}.nc", flood(seed))
+    Path("study.toml").write_text(f'name="a"\ncells=30\nsteps=4\nruns.count=1\n{KEPT}')
+    run_program(Path("study"), "up", "study.toml")
+    api = Api.of_directory(Path("study").absolute(), None)
+    with subprocess.Popen(command("runs/*.nc", "--jobs=1")) as process:
+        while not api.json("/v1/status")["committed"] and process.poll() is None:
+            time.sleep(0.01)
+        process.send_signal(signal.SIGKILL)
+    imported(*sorted(map(str, Path("runs").iterdir()), reverse=True))
+    assert api.is_running()
+    assert_maps_of(range(40))
+
+
+def test_folders_of_steps_fill_the_runs_that_a_stopped_study_has_drawn() -> None:
+    points = np.random.default_rng(0).random((30, 3)) * [1, 1, 0]
+    for run, step in np.ndindex(3, 4):
+        Path(f"runs/case{run:02}").mkdir(parents=True, exist_ok=True)
+        data = {"H": flood(run)[step].ravel()}
+        mesh = meshio.Mesh(points, [("triangle", np.arange(30).reshape(-1, 3))], data)
+        mesh.write(f"runs/case{run:02}/out-{step}.vtu")
+    law = 'parameters.q = {distribution="uniform", min=0, max=1}'
+    Path("study.toml").write_text(f'name="a"\nnodes=30\nsteps=4\nruns.count=3\n{law}\n{KEPT}')
+    field = "--field=depth=out-*.vtu:H"
+    assert "which row" in imported("runs/*", field, "--study=study.toml", code=2)
+    assert "3 runs imported" in imported("runs/case{run}", field)
+    values = assert_maps_of(range(3)).depth_values.values
+    assert np.array_equal(values.ravel(), np.ravel([*map(flood, range(3))]))
+    nodes = json.loads(run_program(Path("study"), "status", "--json"))["nodes"]
+    assert not any(node["running"] for node in nodes)
+
+    assert "may be the steps of a run" in imported("runs/*/out-*.vtu", into="new", code=2)
+    imported("runs/*", field, f"--absolute-error={ERROR}", into="new")
+    assert np.allclose(assert_maps_of(range(3), "new").cell_x, points[:, 0])
+
+
+def test_masked_values_are_asked_about_before_a_study_begins() -> None:
+    save("runs/a.nc", np.ma.masked_less(flood(0), 1))
+    assert "--missing 0" in imported("runs", code=2)
+    imported("runs", "--missing=0")
+    assert np.array_equal(
+        quorra.open("study").depth_max.values.ravel(), np.where(flood(0) < 1, 0, flood(0)).ravel()
+    )
+
+
+def touch(*names: str) -> None:
+    for name in names:
+        Path(name).parent.mkdir(parents=True, exist_ok=True)
+        Path(name).touch()
+
+
+@pytest.mark.parametrize(
+    "pattern, column, expected",
+    [
+        ("r/*.nc", ["f_10.nc", "f_2.nc"], [0, 1]),
+        ("r/*.nc", ["F_2", "f_10"], [1, 0]),
+        ("r/*.nc", ["old/f_2.nc", "r\\f_2.nc", "f_10.nc"], [2, 1]),
+        ("r/f_{id}.nc", ["002", "10.0"], [1, 0]),
+        ("d/*/out.nc", ["b", "a"], [1, 0]),
+        ("r/*.nc", ["10", "2"], "no column"),
+        ("r/*.nc", ["f_2.nc", "f_1.nc"], "no rows for r/f_10.nc"),
+        ("r/*.nc", ["f_2.nc", "f_2.nc", "f_10.nc"], "2 rows for r/f_2.nc"),
+        ("d/*/out.nc", ["out.nc"], "the same row"),
+        ("r/f_{case}.nc", ["2", "10"], "has only: id, row"),
+    ],
+)
+def test_a_row_is_found_by_name_or_not_at_all(
+    pattern: str, column: list[str], expected: Any
+) -> None:
+    touch("r/f_10.nc", "r/f_2.nc", "d/a/out.nc", "d/b/out.nc")
+    runs = find_runs([pattern], False, Path("study"))
+    rows = [{"id": text, "row": str(index)} for index, text in enumerate(column)]
+    if isinstance(expected, str):
+        with pytest.raises(quorra.BadInput, match=expected):
+            rows_of(runs, rows, "inputs.csv")
+    else:
+        assert [int(row["row"]) for row in rows_of(runs, rows, "inputs.csv")[0]] == expected
+
+
+@pytest.mark.parametrize(
+    "change, now, expected",
+    [
+        ("", {"r/b": "B", "r/c": "C", "r/a": "A"}, [1, 2, 0]),
+        ("", {"r/a": "B", "r/b": "A"}, [1, 0]),  # swapped
+        ("", {"copy/a": "A", "batch/b": "C"}, [0, 2]),
+        ("move", {"new/z": "A"}, [0]),
+        ("move", {"new/a": "C"}, ["has changed"]),
+        ("", {"r/a": "C"}, ["has changed"]),
+        ("", {"r/b": "C"}, [1]),  # which had not counted
+        ("", {"r/a": "A", "r/a copy": "A"}, [0, "same bytes"]),
+        ("", {"r/c": "C", "r/d": "C"}, [2, "same bytes"]),
+        ("as new", {"r/a": "C", "r/c": "C", "r/b": "B"}, [2, 3, 1]),
+        ("", {"r/a": "A 1.0", "r/c": "A 2"}, [0, 2]),  # both dry, with their own rows
+        ("", {"r/a": "A 2"}, ["whose q was 1"]),
+    ],
+)
+def test_a_file_is_known_again(change: str, now: dict[str, str], expected: list[Any]) -> None:
+    """`now` has each file's digest, and perhaps its input."""
+    touch("r/a", "r/b")
+    entries = [
+        Entry(run, name, {"q": "1"}, f"r/{name}", name, "", name.upper())
+        for run, name in enumerate("ab")
+    ]
+    if change == "move":
+        shutil.move("r", "new")
+    touch(*now)
+    found = [
+        Finished(path, path, Path(path).name, {}, {"q": it[2:]} if it[2:] else None, "", it[0])
+        for path, it in now.items()
+    ]
+    for _ in range(2):
+        matching = Matching(entries, {0}, lambda _: len(entries), change == "as new")
+        matching.match(found)
+        runs = {one.path: run for run, one in matching.runs.items()}
+        doubts = {one.path: why for one, why in matching.doubts}
+        for path, outcome in zip(now, expected):
+            assert outcome in doubts[path] if isinstance(outcome, str) else runs[path] == outcome
