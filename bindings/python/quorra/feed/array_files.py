@@ -22,6 +22,7 @@ from quorra.feed.timeline import times_of
 
 HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
 NETCDF_SUFFIXES = (".nc", ".nc4", ".cdf")
+_VALUES_AT_ONCE = 1 << 17
 
 
 def _is_bare_dimension(variable: Variable) -> bool:
@@ -58,6 +59,20 @@ def _as_far_as_it_reaches(wanted: Wanted, dimensions: list[Dimension], ids: Any)
     if wanted.may_be_partial and window and 0 < math.prod(window) < wanted.cells:
         return wanted._replace(cells=math.prod(window), grid=window, misfit=lambda centres: "")
     return wanted
+
+
+def _stored_steps(array: Variable, axis: int | None, fill_value: float | None) -> Iterator[Any]:
+    """Small ones are read together, since a read and its decoding have a large fixed cost."""
+    if axis is None:
+        yield array.read(..., fill_value)
+        return
+    steps = array.stored.shape[axis]
+    at_once = max(1, _VALUES_AT_ONCE * steps // max(array.size, 1))
+    for first in range(0, steps, at_once):
+        block = array.read((*[slice(None)] * axis, slice(first, first + at_once)), fill_value)
+        for step in range(block.shape[axis]):
+            values = block[(*[slice(None)] * axis, step, ...)]
+            yield values if np.ma.is_masked(values) else np.ma.getdata(values)
 
 
 def reader_by_content(path: Path) -> type[Hdf5 | Netcdf] | None:
@@ -110,7 +125,7 @@ class _ArrayFile(Output):
         units, hints = quantities.units_of(array, around.as_variable())
         rows = quantities.rows_of(array, time.size) if time and time.role != "time" else []
         times = [When()] * len(rows) or times_of(around, time or Dimension("", 1))
-        moves = True
+        moves, stored = True, _stored_steps(array, axis, wanted.fill_value)
         for step, when in enumerate(times):
             if moves:
                 places = Places(around, sizes, time, step, wanted)
@@ -125,8 +140,7 @@ class _ArrayFile(Output):
                 if ids is not None:
                     facts["ids"] = self._turned_ids(ids, sizes, grid)
                 blank = Step(np.empty(0), centres, corners=places.corners, **facts)
-            index = ... if axis is None else (*[slice(None)] * axis, step)
-            values = grid.turn(array.read(index, wanted.fill_value))[:cells]
+            values = grid.turn(next(stored))[:cells]
             row, its_units = rows[step] if rows else ("", units)
             is_classes = quantities.holds_classes(array, values)
             yield blank._replace(

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import re
 from typing import Any
 
@@ -30,6 +31,7 @@ _MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec".split()
 _NAMED_MONTH = re.compile(rf"^(\d\d?)[- ]?({'|'.join(_MONTHS)})[- ]?(\d{{4}})")  # as in 31dec2020
 
 
+@functools.lru_cache(256)
 def split_units(units: str) -> tuple[str, str]:
     """The unit, and the moment from which it counts, if any. ADCIRC adds a remark after "!"."""
     units = units.partition("!")[0]
@@ -37,6 +39,7 @@ def split_units(units: str) -> tuple[str, str]:
     return word.strip(" []()"), moment.strip()
 
 
+@functools.lru_cache(256)
 def seconds_in(word: str, calendar: str = "") -> float | None:
     year = _DAYS_IN_A_YEAR.get(calendar.lower(), 365.242198781) * _DAY
     sizes = _SECONDS | {names: share * year for names, share in _YEARS.items()}

@@ -55,7 +55,7 @@ def only_field(runs: list[Finished], ids: str) -> str:
             continue
         if len(names) != 1:
             raise BadInput(
-                f"{run.shown} has these arrays: {', '.join(names) or 'none'}.\n  Name each one that "
+                f"{run.shown} has these arrays: {', '.join(names) or 'none'}.\n  Name each that "
                 f"you want mapped, as in --field 'depth={(names or ['H'])[0]}'."
             )
         name = "".join(it if it.isascii() and it.isalnum() else "_" for it in Path(names[0]).name)

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import gc
+import importlib
 import multiprocessing
 import os
 import signal
@@ -13,6 +15,7 @@ from typing import Any, Iterable, Sequence
 
 import quorra
 from quorra.errors import BadInput
+from quorra.feed import vtk_files
 from quorra.feed.child import PR_SET_PDEATHSIG
 from quorra.feed.import_files import Finished, as_pattern, stamp_of_all
 from quorra.feed.main import feed
@@ -22,6 +25,7 @@ _FOR_EACH_CORE = 6  # a small run spends most of its time waiting for its acknow
 _MOST_WORKERS = 64
 _HELD_BYTES = 1 << 30  # by all of them, since each keeps its run until then
 _BYTES_OF_A_CELL = 200  # for its id, its centre, and the copies of a step
+_VTK_MODULES = "vtkmodules.vtkIOXML", "vtkmodules.vtkFiltersCore", "vtkmodules.util.numpy_support"
 
 _job: dict[str, Any] = {}  # the feed's; a fork hands it on
 _in_hand: Any = None
@@ -31,6 +35,14 @@ def usual_workers(fields: Iterable[dict[str, Any]]) -> int:
     size = sum(one["cells"] * (4 * one["steps"] + _BYTES_OF_A_CELL) for one in fields)
     cores = len(os.sched_getaffinity(0))
     return max(2, min(_FOR_EACH_CORE * cores, _MOST_WORKERS, _HELD_BYTES // size))
+
+
+def load_readers(files: list[Path]) -> None:
+    """Call it before there are workers, or each would load these for itself."""
+    is_vtk = any(file.suffix.lower() in vtk_files.SUFFIXES for file in files)
+    for name in _VTK_MODULES if is_vtk else ("netCDF4", "h5py"):
+        with contextlib.suppress(ImportError):  # a reader that needs it will say so
+            importlib.import_module(name)
 
 
 def _begin(parent: int) -> None:
@@ -47,6 +59,7 @@ class Workers(ProcessPoolExecutor):
         global _job, _in_hand
         context = multiprocessing.get_context("fork")
         _job, _in_hand = job, context.RawArray(ctypes.c_bool, runs)
+        gc.freeze()  # or a worker's first collection would copy all that it shares
         super().__init__(count, context, _begin, (os.getpid(),))
 
     def in_hand(self) -> list[int]:

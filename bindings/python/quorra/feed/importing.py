@@ -24,7 +24,7 @@ from quorra.feed import import_files, import_keys
 from quorra.feed.import_files import Finished, Row
 from quorra.feed.import_kept import KeptRuns
 from quorra.feed.import_record import Matching, Record
-from quorra.feed.import_workers import Workers, send_files, usual_workers
+from quorra.feed.import_workers import Workers, load_readers, send_files, usual_workers
 from quorra.feed.main import decoded, read_sources
 from quorra.feed.series import Writers
 from quorra.feed.source import Source
@@ -290,6 +290,7 @@ class _Import:
         first = next(iter(runs.values()))
         job, within = self._feeds_job(first), self._within(first)
         count = min(self._job["jobs"] or usual_workers(job["fields"].values()), len(runs))
+        load_readers(first.files(within))
         errors: dict[int, BaseException] = {}
         batches = collections.deque([list(runs)])
         with _progress("importing", len(runs)) as bar:

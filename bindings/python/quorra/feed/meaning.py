@@ -7,6 +7,7 @@ journal/feed-checks.md.
 
 from __future__ import annotations
 
+import functools
 import itertools
 import math
 from typing import Any, Iterable, NamedTuple
@@ -52,6 +53,7 @@ Terms = frozenset[Term]
 _UNKNOWN = frozenset([Term()])
 
 
+@functools.cache
 def _term_in(units: str) -> Term | None:
     if not (known := quantities.measure(units)):
         return None

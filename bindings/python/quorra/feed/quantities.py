@@ -135,6 +135,7 @@ _PLAIN_SIGNS = str.maketrans("−–μ_", "--u ", "^()[]{}") | str.maketrans(
 )
 
 
+@functools.cache
 def _usual_spelling(units: str) -> str:
     text = unicodedata.normalize("NFKC", units.replace("º", "°")).replace("MPa", "megapascal")
     text = re.sub(r"\b([mμun])M\b", r"\1molar", text)

@@ -81,6 +81,7 @@ class Source:
         self.left_out: set[Path] = set()
         self.steps_read = 0
         self.terms: meaning.Terms = frozenset()
+        self._inputs: list[meaning.Terms] = []  # from which `terms` were made
         self._norm = bool(parts["norm"])
         self.component = int(parts["component"]) if parts["component"] else None
         names = parts["norm"].split(",") if self._norm else [parts["array"] or self.field]
@@ -235,10 +236,12 @@ class Source:
             self.time = self._times.as_studys(when, self._any_times)
 
         inputs = [self._meaning_of(name, output, one) for name, one in zip(self.arrays, arrays)]
-        self.terms = (
-            meaning.through(self._formula, inputs) if self._formula else meaning.sum_of(inputs)
-        )
-        meaning.check(self.terms, self.field, self._units)
+        if inputs != self._inputs:  # the steps of one file seldom differ
+            self.terms = (
+                meaning.through(self._formula, inputs) if self._formula else meaning.sum_of(inputs)
+            )
+            meaning.check(self.terms, self.field, self._units)
+            self._inputs = inputs
         own = " and ".join(dict.fromkeys(one.units for one in arrays if one.units))
         own = f"in {own}" if own else "the file gives no units"
         self._findings["values"] = f"{own}; the field's are {self._units or 'not given'}"
