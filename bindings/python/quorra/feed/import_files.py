@@ -92,8 +92,8 @@ def find_runs(given: list[str], are_folders: bool, study: Path) -> list[Finished
             )
         found += its_own
     heads = (patterns.split(one.rstrip("/"))[0] for one in given)
-    top = os.path.commonpath([*map(os.path.abspath, heads)])
-    runs = {}
+    top = os.path.commonpath([os.path.abspath(one) for one in heads])
+    runs: dict[str, Finished] = {}
     for path, filled in found:  # two links to one file are one run
         real = os.path.realpath(path)
         runs[real] = runs.get(real) or Finished(path, real, os.path.relpath(path, top), filled)

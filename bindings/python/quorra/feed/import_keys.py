@@ -84,7 +84,7 @@ def _look_at(run: Finished, source: Source, job: dict[str, Any]) -> _Seen:
         pattern = f"{run.shown}/{source.files}"
         found = map(Path, patterns.matches(pattern))
         files = in_order(pattern, {one: one.stat().st_mtime_ns for one in found})
-    seen = None
+    seen: _Seen | None = None
     for file in files:
         with contextlib.closing(open_output(file, job["ids"])) as output:
             size = seen.size if seen else _size_in(output, source.arrays[0], source.is_vector)
@@ -187,7 +187,8 @@ def keys_of(
             _check_are_runs(runs, main)
     for source in sources:
         seen = (sample := samples[source.field])[0]
-        field = keys["fields"][source.field] = {"units": source.plain_units(seen.first) or None}
+        field: dict[str, Any] = {"units": source.plain_units(seen.first) or None}
+        keys["fields"][source.field] = field
         if seen.size != main[0].size:
             raise BadInput(
                 f"'{source.field}' has {seen.size} values in a step, and another field has "

@@ -140,7 +140,7 @@ class _Import:
 
     def _keys(self, known: dict[str, Any]) -> dict[str, Any]:
         given = {name: one for name, one in self._job["keys"].items() if name != "design"}
-        keys = _merged({"name": self._directory.name} | known, given)
+        keys = _merged({"name": _as_text(self._directory.name)} | known, given)
         for name in map(_name_in, self._fields):
             keys["fields"][name] = keys["fields"].get(name, {}) | self._job["of_new_fields"]
         return json.loads(json.dumps(keys, default=str))
@@ -332,7 +332,7 @@ class _Import:
         if len(lines) > _MOST_LISTED:
             print(f"{listing} has all {len(lines)}.", file=sys.stderr)
         print(
-            f"{self._directory.name}: {new} runs imported, {old} had counted before, "
+            f"{_as_text(self._directory.name)}: {new} runs imported, {old} had counted before, "
             f"{len(lines)} left out. The maps have {total} runs.",
             flush=True,
         )
@@ -415,7 +415,6 @@ def main(descriptor: str) -> int:
     for name in "QUORRA_RUN", "QUORRA_CLAIM", "QUORRA_RESTART_DIR", "QUORRA_WORK_DIR":
         os.environ.pop(name, None)
     os.environ.update(HDF5_USE_FILE_LOCKING="FALSE", NCRCENV_IGNORE="1")
-    sys.stdout.reconfigure(errors="surrogateescape")  # type: ignore[union-attr]
     for number in signal.SIGTERM, signal.SIGHUP:
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, signal.default_int_handler)

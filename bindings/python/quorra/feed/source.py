@@ -124,7 +124,7 @@ class Source:
         """Only for what the text says. Of an expression, `arrays` has the first name alone."""
         field = {text.partition("=")[0]: {"cells": 0, "place": "", "steps": 0}}
         name = re.search(r":=.*?(?<![\w.])([A-Za-z_]\w*)\b(?!\s*\()", text)
-        return Source(text, field, arithmetic=name and {"names": [name[1]]})
+        return Source(text, field, arithmetic={"names": [name[1]]} if name else None)
 
     def chosen_of(self, steps: list[When]) -> list[When]:
         """Of all that its files have."""
