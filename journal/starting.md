@@ -54,16 +54,17 @@ The price is that a reader on a host that has missed a whole start and stop cann
 | The final report sampled the maps in 64 requests, one after another. | 0.45 s | A small mesh takes one request. |
 | Each of a command's nine clients derived the study's certificate, and called the standby before the leader. | `run` went from about 2.0 s to 1.7 s | A process remembers both. |
 
-These are the medians of five alternate trials, on three cores of a machine with a load of over 100, and with the directory in memory. The last row of the table came later.
+A coordinator also lingers for 25 ms, and not 100, when the whole study is stopping.
+These are the medians of three alternate trials, on three cores of a machine with a load of over 100, and with the directory in memory.
 
 | | Before | After |
 |---|---|---|
-| `up`, of a new study | 2.64 s | 0.58 s |
-| `up`, of a stopped one | 1.49 s | 0.82 s |
-| `down` | 0.22 s | 0.21 s |
-| `run` | 3.50 s | 2.03 s |
+| `up`, of a new study | 2.69 s | 0.65 s |
+| `up`, of a stopped one | 1.33 s | 0.68 s |
+| `down` | 0.22 s | 0.14 s |
+| `run` | 3.45 s | 1.63 s |
 
-On that machine's overloaded disk, the same trials of `up` took from 0.9 to 5.2 s, since a start makes about 80 syncs in turn. What is left of `run` is mostly processor time:
+On that machine's overloaded disk, one trial gave 1.2 s for `up`, 0.5 s for `down` and 2.8 s for `run`. A start makes about 80 syncs in turn. What is left of `run` is mostly processor time:
 about 3 s in all, of which a sixth is OpenSSL's and a tenth the dynamic loader's.
 
 ## What is left
