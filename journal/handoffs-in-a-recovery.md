@@ -24,7 +24,7 @@ Now the runs of a ration are released together, and a proposal waits up to a sec
 With half of the ranks killed, the gap was 5.0 s before and 5.4 s after. At 2 million series it was 1.0 s for half of the ranks, and 2.6 s for all. So the gap does grow between these sizes, because the smaller study's loads end sooner than
 the ration's pauses do. Those pauses are 3 and 5 s at any size.
 
-**Ranks without time to spare.** In `tests/reported/test_restarts.py`, eight ranks have 6% of a core each, and 100 runs are under way. With one, four or all of them killed, a batch of 200 runs was delayed by 14, 40 and 54 s, where a restart with no load took 36 s. Nobody was shed.
+**Ranks without time to spare.** In `tests/reported/test_restarts.py`, eight ranks have 6% of a core each, and 100 runs are under way. With one, four or all of them killed, a batch of 200 runs was delayed by 14, 40 and 54 s, where a restart with no load took 36 s. A second trial of each gave 16 to 44 s. Nobody was shed.
 
 **Slots went to whoever called first.** A restarted rank gave its staging to the first solvers that reached it, although it could take none of their values yet. So each rank held other runs, and the first epoch had only those eight for which all ranks make room.
 A rank now gives no slots until one of its shards has loaded.
