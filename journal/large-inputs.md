@@ -26,6 +26,6 @@ Where the file system has reflinks a copy takes no room, and elsewhere a sparse 
 
 Six hundred runs at once of a 2 GB terrain take 1.2 TB, where the stand-in took 2 GB. Only the user knows whether the runs merely read that file. So if the copies would take more than half of the free space, the study stops before its first run, and asks for `{home}/PATH` in `links`.
 
-Large files that only lie beside a named one may be any other work of the user's. They still take at most 1 GiB for all the attempts together, and the rest are dead ends until a run tries them.
+Large files that only lie beside a named one may be any other work of the user's. They take at most 1 GiB for all the attempts together, or an eighth of the free space if that is less, and the rest are dead ends until a run tries them.
 
 What went: the watch on stand-ins in the launcher and in each job's watcher, and the repetition of every attempt in flight when one of them wrote a large input.

@@ -111,3 +111,23 @@ def test_a_script_that_archives_and_writes_such_a_folder_must_use_one_name(
         assert "0 of 2 runs counted" in done.stdout
     else:
         assert_each_run_sent_its_number(cluster)
+
+
+def test_files_that_only_lie_beside_an_input_do_not_fill_a_small_disk(
+    make_cluster: MakeCluster,
+) -> None:
+    if subprocess.run(["unshare", "--mount", "true"]).returncode:
+        pytest.skip("needs a mount namespace")
+    command = [sys.executable, "solver.py", "{home}", "../model/deck"]
+    cluster = study_of(make_cluster, "send(run)", count=1, command=command)
+    (model := cluster.home.parent / "model").mkdir()
+    (model / "deck").write_text("1")
+    (model / "other.bin").write_bytes(bytes([1]) * (24 << 20))
+    (small := cluster.home.parent / "small").mkdir()
+    cluster.dir.mkdir(mode=0o700, exist_ok=True)
+    (cluster.dir / "runs").symlink_to(small)
+    script = 'mount -t tmpfs -o size=16m,mode=700 none "$0" && exec "$@"'
+    apart = ["unshare", "--mount", "sh", "-c", script, str(small)]
+    command = apart + cluster.command("run", cluster.study_file)
+    done = subprocess.run(command, env=cluster.environment, capture_output=True, timeout=120)
+    assert done.returncode == 0, done.stderr

@@ -49,6 +49,12 @@ void copy_input(const fs::path& from, const fs::path& to, bool is_private) {
   check(::futimens(copy.get(), times.data()) == 0);
 }
 
+uint64_t RoomForCopies::for_the_unwanted() {
+  if (unwanted_bytes_ == 0)
+    unwanted_bytes_ = std::min<uint64_t>(1 << 30, fs::space(reach(runs_)).available / 8);
+  return unwanted_bytes_;
+}
+
 // Half of the disk is left for the servers, for results, and for runs that overlap.
 void RoomForCopies::check(const std::vector<std::string>& originals) {
   uint64_t bytes = 0;

@@ -26,6 +26,8 @@ class RoomForCopies {
   void check(const std::vector<std::string>& originals);
   // Whether any attempt's copies have been large enough to be checked.
   bool is_scarce() const { return approved_bytes_ > kAlwaysAffordable; }
+  // How many bytes all the attempts together may spend on files that no run is known to use.
+  uint64_t for_the_unwanted();
 
  private:
   static constexpr uint64_t kAlwaysAffordable = 64 << 20;
@@ -33,6 +35,7 @@ class RoomForCopies {
   const std::filesystem::path runs_;
   const size_t at_once_;
   std::atomic<uint64_t> approved_bytes_ = kAlwaysAffordable;
+  uint64_t unwanted_bytes_ = 0;  // judged once, so that trees keep their shape
 };
 
 }  // namespace quorra::launcher

@@ -25,9 +25,8 @@ using Node = TreePlan::Node;
 
 constexpr uint64_t kLargestUnusedTable = 256 << 10;
 constexpr uint64_t kAlwaysCopiedBytes = 64 << 10;
-// Of files that may be any other work of the user's: for one attempt, or else for all together.
+// Of files that may be any other work of the user's: for one attempt. Others share a room.
 constexpr uint64_t kLargestUnwanted = 1 << 20, kUnwantedBytes = 8 << 20;
-constexpr uint64_t kUnwantedBytesOfAll = 1 << 30;
 
 // A spot is where something is in the tree, as an absolute path, with every folder's true name.
 class Maker {
@@ -36,6 +35,7 @@ class Maker {
 
   Tree make(const Templates& templates, const study::Placeholders& values, RoomForCopies& room,
             TreeStock& stock) {
+    large_room_ = room.for_the_unwanted() / std::max<size_t>(1, site_.at_once);
     lay_out();
     room.check(wanted_);
     Shape shape;
@@ -300,7 +300,7 @@ class Maker {
   const fs::path opened_ = fs::path("/") / kOpenedPlaces;
   const std::string bait_ = fs::path("/") / study::kCanary;
   uint64_t small_room_ = kUnwantedBytes;
-  uint64_t large_room_ = kUnwantedBytesOfAll / std::max<size_t>(1, site_.at_once);
+  uint64_t large_room_ = 0;
   Tree tree_;
   std::map<std::string, Piece> pieces_;  // by their spots, with short names
   std::vector<std::string> wanted_;
