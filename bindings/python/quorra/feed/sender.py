@@ -150,7 +150,8 @@ class Sender:
             )
         if source.centres_to_attach() is None:
             return
-        first = self._placed.setdefault(source.place, source)
+        if (first := self._placed.setdefault(source.place, source)) is source:
+            return
         if are_ordered_unlike(first.centres_to_attach(), source.centres_to_attach()):
             raise BadInput(
                 f"{first.files} and {source.files} have the cells of one mesh in different orders."

@@ -304,7 +304,8 @@ class Series:
         return True
 
     def _files_behind(self, path: Path | None, parts: list[Part]) -> Iterator[Path]:
-        arrays = [(path, name) for name in self._arrays] if path else []
+        may_be_hdf5 = path and path.suffix.lower() not in vtk_files.SUFFIXES
+        arrays = [(path, name) for name in self._arrays] if path and may_be_hdf5 else []
         arrays += [(one.file, one.where) for one in parts if one.array in self._arrays]
         for file, name in arrays:
             yield from (one for one, _ in arrays_behind(file, name) if one != file)

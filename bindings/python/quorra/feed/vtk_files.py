@@ -28,6 +28,8 @@ _DUPLICATE = 1  # this and the next are bits of vtkGhostType
 _HIDDEN = {_POINTS: 2, _CELLS: 32}
 _SEVERAL_TIMES = re.compile(rb"""TimeValues\s*=\s*["']\s*[^\s"']+\s+[^\s"']""")
 
+_last_centres: dict[int, tuple[list[Any], Any]] = {}  # by place, after the geometry that gave them
+
 
 def parts_of(path: Path) -> list[Part]:
     """The pieces of a parallel file. Raises ElementTree.ParseError if it is not whole."""
@@ -85,14 +87,32 @@ def _bare(data: Any) -> Any:
     return bare
 
 
+def _geometry(data: Any) -> list[Any]:
+    """All that decides the centres of an unstructured grid with no polyhedra. Or else nothing."""
+    from vtkmodules.util.numpy_support import vtk_to_numpy
+
+    if not (data.IsA("vtkUnstructuredGrid") and data.GetNumberOfCells()):
+        return []
+    cells, types = data.GetCells(), vtk_to_numpy(data.GetCellTypesArray())
+    arrays = data.GetPoints().GetData(), cells.GetOffsetsArray(), cells.GetConnectivityArray()
+    return [] if _POLYHEDRON in types else [types, *map(vtk_to_numpy, arrays)]
+
+
 def _centres(data: Any, place: int) -> Any:
+    """They take longer than the reading, so those of a mesh that stands still are made once."""
     from vtkmodules.util.numpy_support import vtk_to_numpy
     from vtkmodules.vtkFiltersCore import vtkAppendFilter, vtkCellCenters
 
+    geometry, (last_geometry, centres) = _geometry(data), _last_centres.get(place, ([], None))
+    if geometry and last_geometry and all(map(np.array_equal, geometry, last_geometry)):
+        return centres
     points = vtkCellCenters() if place == _CELLS else vtkAppendFilter()
     points.SetInputData(_bare(data))
     points.Update()
-    return np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
+    centres = np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
+    centres.flags.writeable = False
+    _last_centres[place] = [one.copy() for one in geometry], centres
+    return centres
 
 
 def _owned_rows(whole: Any, piece: Any, extent: str, place: int) -> tuple[Any, Any]:

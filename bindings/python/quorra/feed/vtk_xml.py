@@ -17,6 +17,7 @@ from xml.etree import ElementTree
 import numpy as np
 
 GHOSTS = "vtkGhostType"
+_USUAL_TEXT_BYTES = 1 << 16
 # Fortran writes 1e-100 as 1.0-100, and may write D for E.
 _FORTRAN_EXPONENT = re.compile(rb"(\.\d+)(?:[dD]|(?=[-+][1-3]\d\d[-\s<]))(?=[-+]?\d+[-\s<])")
 # Only as a word of its own, or joined to the number before by its sign: a name may end in Inf.
@@ -77,8 +78,11 @@ def text_of(path: Path) -> tuple[bytes, bytes]:
             head = [file.readline(4096) for _ in range(3)]
             is_text = head[-1].upper().startswith(b"ASCII")
             return b"".join([*head, file.read()]) if is_text else b"", b""
-        text, tag, rest = file.read().partition(b"<AppendedData")
-    return text, tag + rest
+        text = file.read(_USUAL_TEXT_BYTES)  # so that the rest, which is large, is not copied
+        if b"<AppendedData" not in text:
+            text += file.read()
+        file.seek(len(text := text.partition(b"<AppendedData")[0]))
+        return text, file.read()
 
 
 def with_plain_numbers(text: bytes) -> bytes:
