@@ -152,6 +152,17 @@ def test_masked_values_are_asked_about_before_a_study_begins() -> None:
     )
 
 
+def test_an_xdmf_file_and_its_arrays_are_one_run_though_they_have_no_units() -> None:
+    Path("runs").mkdir()
+    points, cells = np.random.default_rng(0).random((120, 2)), np.arange(120).reshape(-1, 3)
+    for run in range(3):
+        data = {"bed": np.ones(120), "level": 1 + flood(run).ravel()}
+        meshio.Mesh(points, [("triangle", cells)], data).write(f"runs/{run}.xdmf")
+    assert "these arrays: bed, level" in imported("runs", code=2)
+    imported("runs", "--field=depth==-bed + abs(level)", f"--absolute-error={ERROR}")
+    assert_maps_of(range(3))
+
+
 def touch(*names: str) -> None:
     for name in names:
         Path(name).parent.mkdir(parents=True, exist_ok=True)

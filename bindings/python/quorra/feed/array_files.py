@@ -155,6 +155,10 @@ class _ArrayFile(Output):
         if not (array := self._find(name)):
             raise self.lacks(Wanted(name, 0), self._names())
         every = self._dimensions(array)
+        timed = {one.stored.shape for one in self._near(array) if names.is_time(one.name)}
+        if len(every) > 1 and not any(one.role == "time" for one in every):
+            if [(one.size,) in timed for one in every] == [True] + [False] * len(every[1:]):
+                return math.prod(one.size for one in every[1:])
         others = [one for one in every if one.role != "time" and one.size > 1]
         is_plain = len(others) == 1 or all(one.role for one in others)
         is_timed = any(one.role == "time" for one in every)

@@ -40,10 +40,16 @@ class Finished:
         """Those that hold its values. `within` are the patterns of a folder's fields."""
         found = [it for one in within for it in patterns.matches(os.path.join(self.path, one))]
         own = sorted(map(Path, set(found) if within else [self.path]))
-        for file in list(own):
-            with contextlib.suppress(ElementTree.ParseError):  # its reader will say so
-                own += (part.file for part in parts_of(file))
-        return [*filter(Path.is_file, dict.fromkeys(own))]
+        return [*filter(Path.is_file, dict.fromkeys(own + _named_by(own)))]
+
+
+def _named_by(files: list[Path]) -> list[Path]:
+    """The pieces of parallel files, and the arrays of XDMF files."""
+    named: list[Path] = []
+    for file in files:
+        with contextlib.suppress(ElementTree.ParseError, OSError):  # its reader will say so
+            named += (part.file for part in parts_of(file) if part.file != file)
+    return named
 
 
 def stamp_of_all(files: list[Path]) -> str:
@@ -97,7 +103,8 @@ def find_runs(given: list[str], are_folders: bool, study: Path) -> list[Finished
     for path, filled in found:  # two links to one file are one run
         real = os.path.realpath(path)
         runs[real] = runs.get(real) or Finished(path, real, os.path.relpath(path, top), filled)
-    return list(runs.values())
+    parts = {str(file.resolve()) for file in _named_by([*map(Path, runs)])}
+    return [run for path, run in runs.items() if path not in parts]
 
 
 def as_pattern(run: Finished) -> str:

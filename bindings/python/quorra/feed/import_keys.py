@@ -82,22 +82,36 @@ def _look_at(run: Finished, source: Source, job: dict[str, Any]) -> _Seen:
     files = [Path(run.shown)]
     if files[0].is_dir():
         pattern = f"{run.shown}/{source.files}"
-        found = map(Path, patterns.matches(pattern))
-        files = in_order(pattern, {one: one.stat().st_mtime_ns for one in found})
+        matched = map(Path, patterns.matches(pattern))
+        files = in_order(pattern, {one: one.stat().st_mtime_ns for one in matched})
+    found, lacking = [], []
+    for name in source.arrays:  # some may be constant, as a bed is
+        try:
+            found.append(_array_in(files, name, source, job))
+        except NoSuchArray as error:
+            lacking.append(error)
+    if not found:
+        raise lacking[0]
+    longest = max(found, key=lambda seen: len(seen.times))
+    if not (times := source.chosen_of(longest.times)):
+        raise BadInput(f"{run.shown} has none of the chosen steps of '{source.field}'.")
+    return dataclasses.replace(longest, times=times, has_gaps=any(it.has_gaps for it in found))
+
+
+def _array_in(files: list[Path], name: str, source: Source, job: dict[str, Any]) -> _Seen:
     seen: _Seen | None = None
     for file in files:
         with contextlib.closing(open_output(file, job["ids"])) as output:
-            size = seen.size if seen else _size_in(output, source.arrays[0], source.is_vector)
-            wanted = Wanted(source.arrays[0], size, source.is_vector)
+            size = seen.size if seen else _size_in(output, name, source.is_vector)
+            wanted = Wanted(name, size, source.is_vector)
             for step in output.steps(wanted._replace(any_mesh="--any-mesh" in job["for_the_feed"])):
                 if not seen:
                     centres = step.centres()
                     seen = _Seen(file, size, step._replace(centres=lambda: centres), [], False)
                 seen.times.append(step.when)
                 seen.has_gaps |= np.ma.is_masked(step.values) or bool(np.isnan(step.values).any())
-    if not seen or not source.chosen_of(seen.times):
-        raise BadInput(f"{run.shown} has no step of '{source.field}'.")
-    seen.times = source.chosen_of(seen.times)
+    if not seen:
+        raise BadInput(f"no file of '{source.field}' has a step: {source.files}")
     return seen
 
 
@@ -199,7 +213,7 @@ def keys_of(
         stated = given.get("fields", {}).get(source.field, {}) | job["of_new_fields"]
         if "missing" not in stated and (gaps := [one for one in sample if one.has_gaps]):
             raise BadInput(
-                f"'{source.arrays[0]}' in {gaps[0].file} has NaN or masked values.\n  Say what "
+                f"'{source.field}' in {gaps[0].file} has NaN or masked values.\n  Say what "
                 "they stand for: --missing 0, if that is dry ground and the field is a depth."
             )
     if {"file", "shape"} & given.get("mesh", {}).keys() or "--any-mesh" in job["for_the_feed"]:

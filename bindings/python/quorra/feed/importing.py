@@ -49,6 +49,10 @@ def _merged(keys: dict[str, Any], over: dict[str, Any]) -> dict[str, Any]:
     return keys | over | {name: _merged(keys[name], over[name]) for name in both}
 
 
+def _without_none(keys: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in keys.items() if value is not None}
+
+
 def _with_paths_from(home: Path, keys: dict[str, Any]) -> dict[str, Any]:
     def placed(name: str, value: Any) -> Any:
         if name in ("file", "table") and isinstance(value, str):
@@ -56,6 +60,21 @@ def _with_paths_from(home: Path, keys: dict[str, Any]) -> dict[str, Any]:
         return _with_paths_from(home, value) if isinstance(value, dict) else value
 
     return {name: placed(name, value) for name, value in keys.items()}
+
+
+def _check_partial(keys: dict[str, Any], file: str) -> None:
+    """The rest is checked when the study is started."""
+    tables = {name: keys.get(name, {}) for name in ("runs", "fields", "mesh", "design")}
+    if isinstance(tables["fields"], dict):
+        tables |= {f"fields.{name}": one for name, one in tables["fields"].items()}
+    for name in (name for name, one in tables.items() if not isinstance(one, dict)):
+        raise BadInput(f"{file}: {name} must be a table, written [{name}].")
+    plans = {"parameters", "scenarios"} & keys.keys() or tables["design"].keys() - {"text"}
+    if plans and "count" not in tables["runs"]:
+        raise BadInput(
+            f"{file} chooses the runs' inputs, but has no runs.count.\n  Add that. Or leave out "
+            "[parameters], [scenarios] and [design], and give the inputs with --table."
+        )
 
 
 class _Import:
@@ -69,19 +88,22 @@ class _Import:
         self._job, self._at_exit = job, at_exit
         self._directory = Path(job["dir"]).resolve()
         self._folder = self._directory / "import"
+        _check_partial(job["keys"], job["study_file"])
         job["keys"] = _with_paths_from(Path(job["study_file"]).absolute().parent, job["keys"])
         self._record = self._saved_record()
         is_planned = "count" in job["keys"].get("runs", {})
         self._has_own_file = is_planned or (job["has_begun"] and not self._record.keys)
         self._fields: list[str] = job["fields"] or self._record.fields
         self._left_out: list[tuple[Finished, str]] = []
-        self._was_up = False
+        self._was_up = self._will_stop = False
 
     def run(self) -> int:
         found = self._find()
         if "table" in self._job and not self._has_own_file:
             self._give_inputs(found)
         lock_folder(self._folder, "an import")
+        if (self._directory / "identity").exists() and not self._job["has_begun"]:
+            raise BadInput(f"a study has just begun in {self._directory}. Repeat the command.")
         self._record = self._saved_record()
         self._was_up = self._job["has_begun"] and self._api().is_running()
         if self._has_own_file:
@@ -143,7 +165,7 @@ class _Import:
         keys = _merged({"name": _as_text(self._directory.name)} | known, given)
         for name in map(_name_in, self._fields):
             keys["fields"][name] = keys["fields"].get(name, {}) | self._job["of_new_fields"]
-        return json.loads(json.dumps(keys, default=str))
+        return json.loads(json.dumps(keys, default=str), object_hook=_without_none)
 
     def _table_rows(self) -> list[Row]:
         names, *rows = self._job["table"]
@@ -158,9 +180,9 @@ class _Import:
             print(f"warning: {unused} of the rows of {table} have no file.", file=sys.stderr)
 
     def _stop_at_exit(self) -> None:
-        if not self._was_up:
+        if not (self._was_up or self._will_stop):
             self._at_exit.callback(export_and_stop, self._directory)
-        self._was_up = True
+            self._will_stop = True
 
     def _start_own(self) -> None:
         if self._job["of_new_fields"] or self._job["keys"] and "runs" not in self._job["keys"]:
@@ -336,6 +358,10 @@ class _Import:
             f"{len(lines)} left out. The maps have {total} runs.",
             flush=True,
         )
+        if self._was_up:
+            print("Its servers were up, and still are. `quorra down` stops them.", flush=True)
+        if not (total or self._has_own_file):
+            print(f"If {self._folder}/study.toml is wrong, use another --dir.", file=sys.stderr)
 
 
 class _ImportOfKept(_Import):

@@ -35,6 +35,7 @@ _SYNTAX = re.compile(
     """,
     re.VERBOSE,
 )
+_NAME = re.compile(r"(?<![\w.])[A-Za-z_][\w.]*(?![\w.]|\s*\()")  # in an expression
 
 
 class Source:
@@ -121,10 +122,10 @@ class Source:
 
     @staticmethod
     def without_study(text: str) -> Source:
-        """Only for what the text says. Of an expression, `arrays` has the first name alone."""
+        """Only for what the text says. Of an expression, `arrays` may have its constants too."""
         field = {text.partition("=")[0]: {"cells": 0, "place": "", "steps": 0}}
-        name = re.search(r":=.*?(?<![\w.])([A-Za-z_]\w*)\b(?!\s*\()", text)
-        return Source(text, field, arithmetic={"names": [name[1]]} if name else None)
+        names = _NAME.findall(text.partition(":=")[2].partition("@")[0])
+        return Source(text, field, arithmetic={"names": names} if names else None)
 
     def chosen_of(self, steps: list[When]) -> list[When]:
         """Of all that its files have."""
