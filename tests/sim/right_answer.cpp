@@ -241,8 +241,15 @@ class Answering {
       for (const Plane plane : question.planes) {
         for (size_t cell = 0; cell < series_.size(); ++cell) {
           Moment moment = exact_moment(known[cell], statistic.kind);
-          if (plane != Plane::kEstimate && !std::isnan(moment.value))
-            moment = exact_moment(series_[cell], statistic.kind);
+          const bool is_bound = plane != Plane::kEstimate && !std::isnan(moment.value);
+          if (is_bound) moment = exact_moment(series_[cell], statistic.kind);
+          // Equal changes from a baseline have no kurtosis, but their bins may differ. No rank can
+          // tell, so the bounds must then be the widest that a kurtosis can have.
+          if (is_bound && std::isnan(moment.value)) {
+            QUORRA_CHECK(!sample_.baseline.empty() && statistic.kind == Kind::kKurtosis);
+            Encoder(answer_.bytes).put(Real(plane == Plane::kLower ? 1 : INFINITY));
+            continue;
+          }
           const auto value = static_cast<Real>(moment.value);
           const double slack = 2 * std::numeric_limits<Real>::epsilon() * double(moment.scale);
           RightAnswer::Range range = {value - slack, value + slack};
