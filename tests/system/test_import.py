@@ -1,6 +1,7 @@
 """`quorra import` counts each finished run once, with its own row of the table."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -69,6 +70,7 @@ def in_a_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Non
 def test_a_folder_of_files_is_enough_and_bad_files_are_left_out_until_mended() -> None:
     for seed in range(12):
         save(f"runs/débit [{seed}] @a:b.nc", flood(seed))
+    Path("runs/débit [1] @a:b.nc").rename(os.fsdecode(b"runs/d\xe9bit {run}.nc"))
     save("runs/a short one.nc", flood(12)[:2])
     save("runs/diverged.nc", flood(13) * np.inf)
     Path("runs/torn.nc").write_bytes(Path("runs/diverged.nc").read_bytes()[:900])
@@ -97,9 +99,12 @@ def test_each_run_gets_its_own_row_and_another_study_can_take_the_kept_values() 
     assert "3 runs imported" in imported("--from=study", into="joined")
     for seed in 1, 30:
         save(f"runs/run_{seed}.nc", flood(seed))
+    rows = [row.replace("\r", ";checked\r") for row in sorted(rows)]
+    Path("inputs.csv").write_text("".join(["Inflow;result;remark\r\n", *rows]), "utf-16")
     assert "would have []" in imported("runs/*.nc", code=2)
     assert "2 runs imported, 3 had" in imported("runs/*.nc", "--table=inputs.csv")
     assert "2 runs imported, 3 had" in imported("--from=study", into="joined")
+    assert "0 runs imported, 5 had" in imported("runs/*.nc", into="joined")
     for directory in "study", "joined":
         maps = assert_maps_of((10, 2, 7, 1, 30), directory)
         expected = [flood(int(inflow)).ravel() for inflow in maps.parameter_inflow]

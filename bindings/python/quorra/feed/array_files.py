@@ -357,7 +357,8 @@ class Netcdf(_ArrayFile):
         import netCDF4
 
         super().__init__(path, ids)
-        self._file = netCDF4.Dataset(from_here(path))
+        bytewise = bytes(from_here(path)).decode("latin-1")  # a name may be in any encoding
+        self._file = netCDF4.Dataset(bytewise, encoding="latin-1")
         classic_netcdf.check_length(path)
 
     def _find(self, name: str, beside: Variable | None = None) -> Variable | None:

@@ -109,7 +109,7 @@ def find_runs(given: list[str], are_folders: bool, study: Path) -> list[Finished
 
 def as_pattern(run: Finished) -> str:
     """For its one file, from that file's folder."""
-    return glob.escape(os.path.basename(run.path))
+    return glob.escape(os.path.basename(run.path)).replace("{", "[{]")
 
 
 def plain_value(text: str) -> Any:

@@ -14,6 +14,7 @@ from quorra._api import Api
 from quorra.errors import BadInput
 from quorra.feed import quantities
 from quorra.feed.import_files import Finished
+from quorra.feed.import_record import FOLDER, Record
 
 _VALUES_AT_ONCE = 1 << 24
 
@@ -65,7 +66,9 @@ class KeptRuns:
         return len(np.unique(weights[weights > 0])) > 1
 
     def found(self) -> list[Finished]:
-        """Without the withdrawn ones. A run is known by its study's id, its own, and its inputs."""
+        """Without the withdrawn ones. One that was imported there is known as it was before."""
+        record = Record.read(self._directory / FOLDER / "runs.json")
+        imported = {entry.run: entry for entry in record.entries if record.keys}
         maps, runs = self._maps, []
         columns = {name: maps[f"parameter_{name}"].values for name in self._study["parameters"]}
         any_field = self._values(next(iter(self._fields.values())))
@@ -73,10 +76,12 @@ class KeptRuns:
         for index in np.flatnonzero(~is_withdrawn):
             run = int(maps.run[index])
             inputs = {name: str(column[index]) for name, column in columns.items()}
-            name, identity = f"{self._study['name']}/{run}", f"{self._study['study_id']}/{run}"
-            digest = hashlib.sha256(identity.encode()).hexdigest()[:32]
+            name = path = f"{self._study['name']}-{self._study['study_id']}/{run}"
+            digest = hashlib.sha256(name.encode()).hexdigest()[:32]
+            if entry := imported.get(run):
+                name, path, digest = entry.name, entry.path, entry.digest
             shown = f"run {run} of {self._directory}"
-            runs.append(Finished(shown, identity, name, {}, inputs, str(index), digest))
+            runs.append(Finished(shown, path, name, {}, inputs, str(index), digest))
         if not runs:
             raise BadInput(f"no run has counted in {self._directory}.")
         return runs

@@ -16,6 +16,7 @@ from typing import Any, Callable, Collection
 from quorra.feed.import_files import Finished, Row, plain_value
 from quorra.study import replace_text
 
+FOLDER = "import"  # in the study's directory
 _AS_NEW = "If it is a further run, give --as-new."
 
 

@@ -11,6 +11,7 @@ import os
 import signal
 import sys
 import tempfile
+import warnings
 from concurrent.futures import BrokenExecutor, Executor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable, Iterator
@@ -23,7 +24,7 @@ from quorra.errors import BadInput, QuorraError, RunsFailed
 from quorra.feed import import_files, import_keys
 from quorra.feed.import_files import Finished, Row
 from quorra.feed.import_kept import KeptRuns
-from quorra.feed.import_record import Matching, Record
+from quorra.feed.import_record import FOLDER, Matching, Record
 from quorra.feed.import_workers import Workers, load_readers, send_files, usual_workers
 from quorra.feed.main import decoded, read_sources
 from quorra.feed.series import Writers
@@ -87,7 +88,7 @@ class _Import:
     def __init__(self, job: dict[str, Any], at_exit: contextlib.ExitStack) -> None:
         self._job, self._at_exit = job, at_exit
         self._directory = Path(job["dir"]).resolve()
-        self._folder = self._directory / "import"
+        self._folder = self._directory / FOLDER
         _check_partial(job["keys"], job["study_file"])
         job["keys"] = _with_paths_from(Path(job["study_file"]).absolute().parent, job["keys"])
         self._record = self._saved_record()
@@ -174,10 +175,24 @@ class _Import:
     def _give_inputs(self, found: list[Finished]) -> None:
         every, table = self._table_rows(), self._job["table_file"]
         rows, naming = import_files.rows_of(found, every, table)
-        for one, row in zip(found, rows):
-            one.inputs = _as_inputs(row, naming)
+        inputs = [_as_inputs(row, naming) for row in rows]
+        columns = self._columns_among(list(inputs[0]))
+        for one, row in zip(found, inputs):
+            one.inputs = {name: row[column] for name, column in columns.items()}
         if unused := len(every) - len(rows):
             print(f"warning: {unused} of the rows of {table} have no file.", file=sys.stderr)
+
+    def _columns_among(self, given: list[str]) -> dict[str, str]:
+        """For each of the study's inputs, which its first import fixed, the table's column."""
+        table, in_any_case = self._job["table_file"], {name.casefold(): name for name in given}
+        columns = {}
+        for name in self._record.entries[0].inputs if self._record.entries else given:
+            columns[name] = name if name in given else in_any_case.get(name.casefold(), "")
+            if not columns[name]:
+                raise BadInput(f"{table} lacks the study's input {name}, so nothing was imported.")
+        if extra := ", ".join(name for name in given if name not in columns.values()):
+            print(f"warning: the study began without {extra}, of {table}.", file=sys.stderr)
+        return columns
 
     def _stop_at_exit(self) -> None:
         if not (self._was_up or self._will_stop):
@@ -441,6 +456,7 @@ def main(descriptor: str) -> int:
     for name in "QUORRA_RUN", "QUORRA_CLAIM", "QUORRA_RESTART_DIR", "QUORRA_WORK_DIR":
         os.environ.pop(name, None)
     os.environ.update(HDF5_USE_FILE_LOCKING="FALSE", NCRCENV_IGNORE="1")
+    warnings.formatwarning = lambda message, *_, **__: f"warning: {message}\n"
     for number in signal.SIGTERM, signal.SIGHUP:
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, signal.default_int_handler)
