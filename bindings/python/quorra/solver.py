@@ -87,6 +87,7 @@ class Run:
         self._deferred_reason: str | None = None
         self._finishing = False
         self._modules: set[str] = set()
+        self._is_the_solver = True  # or else this process's modules are no part of the model
         options.interrupted = _native.Interrupted(relay.interrupted)
         callbacks = None
         if comm is not None:
@@ -162,7 +163,7 @@ class Run:
         self._call(self._library.quorra_declare_ended, self._live_handle())
 
     def _declare_modules(self) -> None:
-        for file in _users_modules() - self._modules:
+        for file in _users_modules() - self._modules if self._is_the_solver else ():
             arguments = self._live_handle(), os.fsencode(file)
             self._call(self._library.quorra_declare_module, *arguments, calls_back=False)
             self._modules.add(file)

@@ -81,6 +81,7 @@ class _Checked(Sender):
 
     def _finish(self, run: quorra.Run) -> None:
         self.check_files()
+        run._is_the_solver = False
         run.finish()
 
 

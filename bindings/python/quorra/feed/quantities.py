@@ -349,6 +349,8 @@ def rows_of(array: Variable, count: int) -> list[tuple[str, str]]:
 
 def holds_classes(array: Variable, values: Any) -> bool:
     """By CF's flags. An array may also keep a few of those beside its measures."""
+    if not {"flag_bounds", "flag_values", "flag_meanings"} & array.attributes.keys():
+        return False
     if "flag_bounds" in array.attributes:
         return True
     flags = array.attributes.get("flag_values", ())
