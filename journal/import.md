@@ -32,6 +32,42 @@ So a column must name the files, or the pattern must name a column. A column of 
 The shape that two of the first, last and middle runs share becomes the study's, so one run that was cut short does not set the steps.
 The import asks where a guess could give a wrong map: which of several arrays is meant, what NaN stands for, and whether files of one step each are runs or the steps of a run.
 
+Another study's runs are known by that study's id and their own. If that study had imported them, they keep the digests that they had there, so a run that arrives by two ways counts once.
+
 ## Speed
 
-Each process reads one run after another, and several go at once, since a small run spends most of its time waiting for its acknowledgment.
+The aim was to be no slower than xarray with dask on small files, and twice as fast on an ensemble that does not fit in memory.
+Both ran on the same four cores of a Xeon, while the machine was busy with other work. The import's time includes starting its servers, writing `maps.nc` and stopping them.
+xarray's is that of `open_mfdataset`, five `quantile`s over the runs and `to_netcdf`, with dask 2022.12. Its percentiles are exact.
+
+| Ensemble, in NetCDF-4 | Import, s | xarray with dask, s |
+|---|---|---|
+| 500 runs of 1,920 cells and 31 steps, with the default estimator; alternately | 7.3, 8.4, 8.6 | 7.7, 6.3, 8.9 |
+| 2,000 runs of 25,600 cells and 20 steps, to within 1 cm: 4 GB, not cached, with 2 GiB of memory for all the processes; once | 43 | 172 |
+
+The small files take about as long, and 8% longer by the medians. For the large ensemble, dask had a chunk for each step, and two threads so that its chunks had room; other tests shared its cores.
+With chunks a quarter of that size and four threads, it had not finished after 130 s. The digests took 4 s of the import's 43.
+
+A small run spends most of its time waiting for its handshakes and its acknowledgment, so six processes share each core. Twelve were no faster.
+They are processes because the NetCDF library is not safe for threads. When one dies, the runs that were in hand are tried again one at a time, so a file that crashes its reader is named.
+
+The first version's workers took 52 ms of CPU for each small run. Three changes together brought that to 24 ms; they were not timed apart.
+
+- The checks of units ran about 60 regular expressions for every step. Their results are now remembered.
+- Each step was read and decoded by itself. Small steps are now read together.
+- Each worker loaded h5py for itself. It is now loaded before they fork.
+
+What is left has no large part. A third of all the CPU is Python's, and about a sixth is the handshakes that each run makes with the servers.
+Links that outlast a run would save those, but the solver's library has one attempt for each handle. One rank with one copy would halve them, and was not taken, since the study would then be less safe than any other.
+
+## The feed's VTK files
+
+`quorra feed` shares these readers. It made the cells' centres of every `.vtu` file, to see whether the mesh had moved, and that took longer than reading the file.
+It now compares the points and the cells with those of the file before, and makes the centres only if they differ.
+
+| Files | Before, s | After, s | VTK's reader alone, s |
+|---|---|---|---|
+| 2,000 of 2,000 cells | 8.4 | 5.4, 4.9, 5.2 | 1.7, 1.6, 1.5 |
+| Five of a million cells | 5.8 | 3.3, 3.2, 3.1 | 0.6, 0.6, 0.6 |
+
+The aim of 2.5 times the reader's time is missed. The large files still need their centres once, which takes 0.6 s, and the rest is spread over the checks and the attaching.
