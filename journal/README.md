@@ -27,7 +27,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [A field that is coded at the solver](binned-fields.md): what its records and checkpoints hold, and when its log is counted.
 - [Staging in real bytes](staging-in-bytes.md): slots that shrink to a run's codes, and why they cannot deadlock.
 - [The codes and the histograms of a binned field](binned-codes.md): bins, chains, and what each change gained.
-- [Planning a study with binned fields](planning-binned-fields.md): asking each field for its costs.
+- [What it costs a rank to take in and count a binned field](binned-write-path.md): the roofline, and what each change gained.
+- [Reading a field whose state is on disk](binned-reads.md): watched maps, quick reads, kept codes, and two wrong bounds.
+- [Planning a study with binned fields](planning-binned-fields.md): asking each field for its costs, pilots, the disk's projection, and the report's two errors.
 - [Footprints](footprints.md): why the servers know nothing of `outside`, and how a short footprint is kept from passing for dry ground.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
 - [Faster packed tiles](faster-packed-tiles.md): what each change gained, and why three times was missed.
@@ -86,6 +88,10 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Fields](fields.md): walls, nodes and derived fields without a change to the protocol, and what "never" is.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
 - [Solvers that only write files](feed.md): how `quorra feed` knows that a step is whole.
+- [Coding in the solver](coding-in-the-solver.md): the profile, the roofline, threads, scattered cells, and a weather forecast.
+- [A relay](relay.md): solvers that can reach only one port, and what it costs.
+- [A study from Python](python-studies.md): which samples are new, and which function is the same.
+- [Importing finished runs](import.md): which file is which run and which row, and the time beside xarray's.
 - [The feed's checks](feed-checks.md): units, times and places, in one spot.
 - [What `--delete` may remove](feed-deletion.md): only finished output.
 - [Whose files the feed takes](feed-ownership.md): only those that are provably a run's own.
@@ -109,6 +115,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [A guess may refuse, but never act](guesses.md): how a reader wrecked a running study, and the simpler rules for copies, hosts and folders.
 - [Installing without root](installing.md): a library with no dependencies, and programs that carry their own.
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
+- [A start reads only what was written lately](quick-start.md).
+- [Acknowledging runs while the shards load](handoffs-in-a-recovery.md).
+- [A study that outlives its launcher's host](launcher-lease.md).
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
 - [Trees that are handed on](handed-on-trees.md): how a counted attempt's tree is emptied, mended and given to a later attempt.
@@ -168,5 +177,6 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.
 - [Lockgate with its stated error](lockgate-with-error.md): two rehearsals, a try that stalled, and the whole study.
+- [Where the time goes](where-the-time-goes.md): Lockgate to within a centimetre, at its true pace and as fast as it will go.
 - [Shedding that fed itself](shedding-storm.md): after every rank restarted under a crowd.
 - [The checks before 0.5.0](release-checks.md): fresh seeds, scenarios, sanitizers and scale, with what still fails.

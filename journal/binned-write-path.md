@@ -86,6 +86,21 @@ The miss is the cost of a run, which is a quarter of the whole when a run has on
 
 A trial of `paced` at Lockgate's share, with 30 runs in flight, spent 0.087 s a run in the ranks and 0.036 s in coordination. It was too short for any count. With those it would come to about 5 ns a value.
 
+## Beside the last release
+
+This is `scripts/bench codes`, three times on each commit in turn, on an idle EPYC of 32 cores. The old commit was given the new benchmark and solver. Every answer passed its check. The table gives the medians, with the ranges.
+
+| On the valley | `dea97ece`, `error = 2` | `aa2a89b9`, 1 cm | Ratio | Aim |
+|---|---|---|---|---|
+| Million values a server CPU-second | 44.9 (44.4 to 45.5) | 212 (208 to 213) | 4.7, or 4.5 with the count once idle | **5: missed** |
+| The ranks' memory, GB | 4.00 (3.96 to 4.02) | 0.61 (0.58 to 0.62) | 0.152 | **0.15: just missed** |
+| The library, ns a value | 4.2 (4.2 to 4.6) | 4.6 (4.6 to 4.7) | 1.09 | **1: missed** |
+| Bytes written a value | 2.97 | 0.91, and 0.08 once idle | | 1.3 |
+| Disk at its peak; at the end, bytes a series | 1,400; 1,240 | 1,220; 350 | | |
+| Acknowledgments' p99, s | 3.4 (3.2 to 4.2) | 0.58 (0.56 to 0.72) | | |
+
+Of the 4.7 ns a value, counting takes 2.1, the ranks' loops 1.0, the coordinator 0.9, records 0.4 and syncing 0.2.
+
 ## What failed
 
 **The increments cannot be made faster.** They are the largest single cost. A separate loop, on a core alone, took 0.38 ns for each, which is one store a cycle.

@@ -90,7 +90,29 @@ The rest of the budget would not have finished the study, so we gave the machine
 ## The second try
 
 The question was still open, and the budget left allowed 80 ranks.
-It ran to its end, and [docs/evidence](../docs/evidence/lockgate.md) has its figures. **The answer: the promises about data hold, and the bars for time do not.**
+It ran to its end in 82 minutes, on `ecdf2193` and 119 machines. `bench/results/lockgate.json` at `dea97ece` has every figure.
+
+| | Measured | Bar |
+|---|---|---|
+| Runs counted once; answers checked | 4,000; 14,212 | |
+| Runs lost, wrong answers, cells outside their error | 0 | 0 |
+| Solvers' time lost | **1.73%** | 1% |
+| Wait for the acknowledgment: p50, p99 | 0.57 s, **7.2 s** | 3 s |
+| The longest wait | **15.2 s** | 5 s |
+| A whole map from the ranks: p50, p99 | 1.2 s, **3.0 s** | 2 s |
+| The same through a coordinator | 2.3 s, **5.0 s** | |
+| The peak memory of 80 ranks, added up | 506 GB | 640 GB |
+
+| Fault | Longest wait |
+|---|---|
+| A link slowed to 50 Mbit/s for 45 s | **9.1 s** |
+| A machine cut off for 30 s | **5.9 s** |
+| A rank's programs killed silently; its disk lost no writes | **11.1 s** |
+| A machine destroyed; another lost by accident | 2.6 s; 4.3 s |
+| The leader's machine lost power, and its unsynced writes | 4.1 s |
+| A join; a drain | **5.7 s;** 3.7 s |
+
+**The answer: the promises about data hold, and the bars for time do not.**
 The ranks were 27% busy, and took 21 ns a value. No cell overflowed, though the largest floods finished last.
 
 We looked into the 79 waits of over 5 s among the first 3,606 runs:

@@ -5,4 +5,46 @@
 One machine cannot answer it. The study sends 1.3 TB, its servers keep several hundred GB, and its 300 runs have 19,200 solver ranks.
 The smallest cluster that holds it is set by its disks, which have about 24 GB each: 44 servers of 2 cores. They stand in for three servers with large disks.
 
+## At the true pace
+
+This is one trial, on `c812b9fa`, with 12 solver machines of 8 cores, three heads and a viewer. [docs/evidence](../docs/evidence/lockgate.md) has its bars, and `bench/results/lockgate.json` every figure.
+
+| | |
+|---|---|
+| It took | 4,916 s |
+| The limit | 4,090 s, so it took **1.2 times the limit.** The attempts computed for 1,227,000 s in all, dead ones included, and the study allows 300 at once. |
+| Runs started: half, 90%, the last | 2,071 s, 3,743 s, 4,309 s |
+| Runs acknowledged | 2,385 s, 4,062 s, 4,916 s. **The long tail is 854 s.** |
+| Solver machines done | 4,574 s, 4,764 s, 4,911 s |
+| `attach`: p99, longest | 2.2 s, 8.7 s |
+| `send`, for a run's slowest rank: p50, p99 | 27 ms, 220 ms, in a step of 2.4 s |
+| The acknowledgment: p50, p99 | 0.62 s, 1.9 s |
+| A whole map: p50, p99 | 1.9 s, 15 s |
+| The servers' cores, up to 90% | 10% in programs, 14% in the kernel, 2% waiting for the disk, 9% taken by their hosts, and 64% idle, waiting for runs to finish. Their disks were busy for 12% of the time. Each sent 13 MB/s. |
+| The solvers' cores, up to 90% | 14% in programs, 5% in the kernel, 8% taken by their hosts, and 73% idle, since a synthetic solver sleeps out its time. Each machine sent 25 MB/s. |
+| The solvers' time | 98.0% their own, 1.6% in `send`, 0.2% in `attach`, and 0.2% waiting for the acknowledgment |
+| Why the last were last | **More work.** The last two were large floods of 761 and 837 s, for a median of 290 s, which began at 4,154 and 3,929 s. Three of the last ten were second attempts. None of the ten waited over 0.9 s for Quorra. |
+
+So at this pace Quorra is not what the study waits for. Only starting the longest runs first would shorten it much, and then the early maps would be of the largest floods alone.
+
+What is left is the price of the servers. This is the ranks' time by thread, up to 90%, beside what the same work takes [on one idle machine](binned-write-path.md#beside-the-last-release) with no viewers.
+
+| ns a value | Here | Alone |
+|---|---|---|
+| Answering viewers | **9.3** | |
+| The loop: the network, the cipher, staging, and the viewers' answers | 3.0 | 1.0 |
+| Counting logs | 2.0 | 2.1 |
+| Making and syncing records | 0.7 | 0.6 |
+| Key exchanges, scrubbing and copies | 0.5 | |
+
+- **Viewers cost more than the study.** One read in five was of a step that nobody watched, and such a read decodes its chain in the whole log. The ranks read 13.9 TB, and wrote 4.5. Short reads queued behind long ones.
+  Since this trial, quick reads [go first](binned-reads.md), watched steps outlast a count, and a sample of 50 cells no longer counts whole strips. A first map is no cheaper.
+- **The loop takes three times as long as on loopback.** We suspect the tunnel, and 44 ranks that each get a sliver of every run, but have not profiled it there.
+- **The solvers' lost time followed their machines.** In ten-minute samples, `send` took 0.9% on the machine whose host took least from it, and 2.9% on the one whose host took most.
+  The harness also let a rank compute its next step on the cores that its siblings needed, which has [since been changed](coding-in-the-solver.md). A rank's own work is about 1 ms a step.
+- **Both long waits were boots.** On the one server that we looked at, the rank's process began 2.6 s after `quorra boot`, and had read its 32 shards 0.2 s later. That delay is probably the watch over a dead holder's lock, which safety rests on.
+- **The disks were often short,** so logs were counted sooner than they would be on large ones. From a pilot, the plan gave 1,040 GB for the disk, which is 30% over the peak here, and 20 GB for the ranks' usual memory, which is about 40% under.
+
+## As fast as it will go
+
 **The second question: if the solvers take no time, what gives way first?** The same machines play the same 4,000 runs as fast as they can.

@@ -595,6 +595,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Solids in NetCDF and HDF5 were flattened](solids-in-netcdf-were-flattened.md)
 - [Solvers that lost full packets, or two hosts, stalled every run](solvers-cut-from-several-hosts-or-by-mtu.md)
 - [Sound continuations begin again](sound-continuations-begin-again.md)
+- [A later job lacked a file that the first one made](a-later-job-lacks-a-file-that-the-first-made.md)
+- [A look hid the run's later walk](a-look-hides-the-runs-later-walk.md)
+- [A process followed its tree to the next run](a-process-follows-its-tree-to-the-next-run.md)
+- [A run's own file stopped a job of several nodes](a-runs-own-file-stops-a-job-of-several-nodes.md)
 - [Staging went to runs that delivered nothing, and was taken from one that did](staging-goes-to-runs-that-deliver-nothing.md)
 - [Stale handoffs take the room for a copy](stale-handoffs-take-room-for-copy.md)
 - [Tests passed if a command failed](tests-pass-if-a-command-fails.md)

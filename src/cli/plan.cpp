@@ -165,7 +165,7 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
                       {"typical", one.measured.mean()},
                       {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
   }
-  return {
+  json plan = {
       {"run_bytes", double(layout.run_bytes({0, layout.shards()}))},
       {"run_sent_bytes", needs.run},
       {"shards", layout.shards()},
@@ -178,11 +178,6 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"rank_least_memory_bytes", std::ceil(memory.least(primaries))},
       {"rank_full_speed_memory_bytes",
        std::ceil(memory.for_full_speed(primaries, overflow, threads))},
-      {"rank_usual_memory_bytes",
-       planned.logged_as_sent > 0
-           ? json(std::ceil(memory.usual(primaries, needs.logged_as_sent / planned.logged_as_sent,
-                                         runs_per_s, threads)))
-           : json()},
       {"rank_full_staging_bytes", needs.staging / ranks},
       {"rank_staging_bytes", uint64_t(staging(ranks))},
       {"rank_most_memory_bytes", most_memory(ranks)},
@@ -213,6 +208,11 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"warnings", advice_from_pilot(study)},
       {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
       {"why_not_on_this_machine", why_not_here(as_started, planned, memory)}};
+  if (planned.logged_as_sent > 0) {
+    plan["rank_usual_memory_bytes"] = std::ceil(memory.usual(
+        primaries, needs.logged_as_sent / planned.logged_as_sent, runs_per_s, threads));
+  }
+  return plan;
 }
 
 void print_sampling_error(const study::Study& study, const json& error) {
@@ -274,7 +274,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])},
                {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
-  if (!plan["rank_usual_memory_bytes"].is_null()) {
+  if (plan.contains("rank_usual_memory_bytes")) {
     fmt::print(
         "{}",
         paragraph(fmt::format(
