@@ -63,7 +63,7 @@ std::vector<Occupant> occupants_of(const fs::path& folder) {
 }
 
 Visitors::Visitors(const fs::path& link, const fs::path& top)
-    : top_(fs::canonical(top)), last_uses_{{link, 0}, {top_, 0}} {}
+    : top_(fs::canonical(top)), last_uses_{{link, 0}, {top, 0}} {}
 
 // A time of access moves only once after each change of its file, such as this note of the first.
 bool Visitors::has_anyone_come() {

@@ -44,13 +44,13 @@ void remove_unheld() {
   }
 }
 
-fs::path link_to_work_dir() {
-  const auto variable = [](const char* name) {
-    const char* const value = std::getenv(name);
-    return fs::path(value ? value : "");
-  };
-  return variable("QUORRA_DIR") / study::Entry::kRuns / variable("QUORRA_RUN") /
-         variable("QUORRA_ATTEMPT");
+// The way back along side_mirror_of(). The study's own name may have come to lead elsewhere.
+fs::path link_to_work_dir(const fs::path& top) {
+  const std::string name = fs::canonical(top).filename();  // RUN-ATTEMPT, or .mirror-ATTEMPT
+  const std::string first = name.substr(0, name.find('-')),
+                    attempt = name.substr(name.find('-') + 1);
+  return name.starts_with('.') ? top / ".." / attempt
+                               : top / "../../.." / study::Entry::kRuns / first / attempt;
 }
 
 }  // namespace
@@ -85,7 +85,7 @@ Tripwires::Tripwires(fs::path work_dir, uint32_t claim) : work_dir_(std::move(wo
       if (is_folder || (dead_end.kind == study::DeadEnd::Kind::kEdited && !inputs.shows_use))
         watch(dead_end);
     } else if (is_folder && inputs.shows_use) {
-      visitors_.emplace(link_to_work_dir(), work_dir_ / dead_end.path);
+      visitors_.emplace(link_to_work_dir(work_dir_ / dead_end.path), work_dir_ / dead_end.path);
     } else if (is_folder && inputs.is_local) {
       watch(dead_end);
     }
