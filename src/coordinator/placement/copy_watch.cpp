@@ -90,6 +90,11 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
     }
     after.copies[copy.shard] = best;
   }
+  // A shard that has loaded is no longer among the copies, and may never have been seen half done.
+  for (const auto& [shard, best] : before.copies) {
+    const wire::Holding* holding = rank.holding(shard);
+    advanced |= best.loaded_lag == kNotBegun && holding && holding->loaded;
+  }
   if (unfinished && !advanced) after.idle = before.idle + elapsed;
   return after;
 }

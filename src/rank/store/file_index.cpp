@@ -89,7 +89,10 @@ void FileIndex::add_missed(const std::string& name, const std::shared_ptr<File>&
 }
 
 void FileIndex::Listing::write() const {
-  if (files.empty()) return volume.discard(kName);
+  if (files.empty()) {
+    for (const char* name : {kName, kNextIndex}) volume.discard(name);  // a write may have failed
+    return;
+  }
   std::vector<Entry> entries;
   for (const auto& [name, prefix] : files) {
     Entry entry{name, prefix.segments.at(0)->file().version(), prefix.bytes};
