@@ -44,6 +44,8 @@ After each attempt's files were copied, `ModelFiles` planned a whole tree again 
 
 ## What is left
 
+[A later page](short-runs.md#the-tables-way-into-etcd) takes up the first of these.
+
 - **The first start waits for etcd.** The gateway took in about 5 MB of table a second, which was 13 s of the 21. [gRPC](by-the-second.md#grpc) would shorten that, but it works in fewer places. The better mend is to keep only the digests of the pieces in etcd, which changes what a new leader may rely on. A resumed leader spends about 2 s reading the table back.
 - **Most of `plan`** is now its trial of the estimator, which does not depend on the table.
 - **Each run costs the leader about 5 ms,** of which three quarters are the key exchange of its connection. At 200 runs a second that is one core.
