@@ -9,7 +9,7 @@ import sys
 import warnings
 from pathlib import Path
 
-from quorra.errors import BadInput, QuorraError
+from quorra.errors import QuorraError
 
 _PACKAGE = Path(__file__).resolve().parent
 _FROM_PIP = _PACKAGE / "bundle" / "bin" / "quorra"
@@ -36,8 +36,10 @@ def find_program() -> str | None:
     return shutil.which("quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()]))
 
 
-def run_program(directory: Path, *arguments: str | Path) -> str:
-    """Gives a command for that study, and returns its output. Raises BadInput if it is refused."""
+def run_program(
+    directory: Path, *arguments: str | Path, refusal: type[QuorraError] = QuorraError
+) -> str:
+    """Gives a command for that study, and returns its output. Raises `refusal` if it is refused."""
     program = find_program()
     if program is None:
         raise QuorraError(
@@ -47,7 +49,7 @@ def run_program(directory: Path, *arguments: str | Path) -> str:
     command = [program, *arguments, "--dir", directory]
     done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
     if done.returncode not in (0, _OUTSIDE_STATED_ERROR):
-        kind = BadInput if done.returncode == _REFUSED else QuorraError
+        kind = refusal if done.returncode == _REFUSED else QuorraError
         raise kind(done.stderr.strip().removeprefix("error: "))
     for line in done.stderr.splitlines():
         if line.startswith("warning: "):

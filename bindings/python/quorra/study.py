@@ -163,7 +163,7 @@ def give_table(folder: Path, definition: str, table: Table) -> None:
     replace_text(folder / "samples.csv", table.as_csv())
     design = f'design.table = "samples.csv"\ndesign.text = {_toml_value(table.text_columns())}'
     replace_text(file, f"{definition}runs.count = {len(table.rows)}\n{design}\n")
-    run_program(folder.parent, "up", file)
+    run_program(folder.parent, "up", file, refusal=BadInput)
 
 
 def export_and_stop(directory: Path) -> None:
