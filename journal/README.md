@@ -121,6 +121,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
 - [Trees that are handed on](handed-on-trees.md): how a counted attempt's tree is emptied, mended and given to a later attempt.
+- [A million short runs through the launcher](short-runs.md): one sync for each run, one thread for all preparing, and etcd's gateway.
 - [Large inputs](large-inputs.md): why a large input is a true copy, and no link.
 - [A continued run's inputs](continued-inputs.md): which files a run's later jobs get.
 - [Packages that are used in place](packages-in-place.md): holding their data and modules to one version.

@@ -51,15 +51,21 @@ def sampling_errors(values: Array, percentile: float) -> tuple[Array, Array]:
     return exact, np.maximum(exact - ordered[lower - 1], ordered[upper - 1] - exact)
 
 
-def check_median(row: str, values: Array, estimates: Array) -> float:
-    """Returns the estimator's worst error. Figures are rounded up to two digits."""
+def check_median(row: str, values: Array, estimates: Array, reach: Any = None) -> float:
+    """Returns the estimator's worst error. Figures are rounded up to two digits.
+
+    `reach` is each estimate's distance to the further end of its saved confidence interval. The
+    default estimator needs it, since its brackets at those ends can be far wider than the median's.
+    """
     found = re.fullmatch(rf"{FIGURES} +{FIGURES} +(\d+)\*?", row)
     assert found, row
     estimator, typical, worst = (float(found[group]) for group in (2, 5, 6))
     exact, errors = sampling_errors(values, 50)
     assert abs(estimates - exact).max() <= estimator
-    for shown, right in (typical, np.median(errors[exact > 0])), (worst, errors.max()):
-        assert right - estimator - 1e-6 <= shown <= 1.1 * (right + 2 * estimator)
+    widest = errors + 2 * estimator if reach is None else reach
+    for shown, share in (typical, 0.5), (worst, 1):
+        assert np.quantile(errors[exact > 0], share) - estimator - 1e-6 <= shown
+        assert shown <= 1.1 * np.quantile(widest[exact > 0], share)
     assert int(found[7]) == WILD_CELL and found[8] == (str(WILD_STEP) if values.ndim > 2 else None)
     # So many runs would halve the interval's share of the runs.
     now, then = (np.diff(ranks(50, runs))[0] / runs for runs in (len(values), int(found[9])))
@@ -70,15 +76,21 @@ def check_median(row: str, values: Array, estimates: Array) -> float:
 @pytest.mark.parametrize("top", [{}, {"error": 1}])
 def test_both_errors_agree_with_numpy(make_cluster: MakeCluster, top: dict[str, Any]) -> None:
     fields = {
-        "depth": {"units": "m"},
+        "depth": {"units": "m", "sampling_error": True},
         "binned": {"units": "m", "expression": "depth", "absolute_error": 0.005},
         "peak": {"derive": "peak", "from": "depth", "keep_values": True},
         "arrival": {"derive": "arrival_time", "from": "depth", "above": 1.6},
     }
     cluster = report_of(make_cluster, top | {"fields": fields, "time": {"step": 10}})
     values, medians = floods(), saved(cluster).sel(percentile=50)
+    lower, upper = medians.depth_confidence_lower, medians.depth_confidence_upper
+    reach = (
+        {} if top else {"depth": np.maximum(medians.depth - lower, upper - medians.depth).values}
+    )
     worst = {
-        name: check_median(rows_of(cluster, name)["p50"], sent, medians[name].values)
+        name: check_median(
+            rows_of(cluster, name)["p50"], sent, medians[name].values, reach.get(name)
+        )
         for name, sent in {"depth": values, "binned": values, "peak": values.max(axis=1)}.items()
     }
     assert 0.004 < worst["binned"] <= 0.005 and worst["peak"] < 1e-5
