@@ -19,6 +19,9 @@ Each holder gets a *term* that is greater than any before. The term was already 
 The leader refuses the claims and renewals of earlier terms. A new leader learns the latest term from the ledger's attempts, or from the holder's next renewal.
 The 10 s after which a lease lapses decide only when another host may ask. The leader counts them in ticks of its own loop, so a whole batch job that is suspended and resumed loses no lease.
 
+A silent holder is not always at fault. When only the leader's HTTP port was shut, the launcher's complaints used to replace that leader. With a lease of 10 s, the test of that waited in vain for another leader.
+So a holder whose host still answers the other supervisors, and has not seen the command end, is given 60 s.
+
 ## What a launcher that wakes can still do
 
 - **Claims** are refused.

@@ -7,6 +7,7 @@
 
 #include "api/client/access.h"
 #include "api/client/launcher_lease.h"
+#include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
 #include "platform/os/os_file.h"
 
@@ -62,13 +63,25 @@ Duration Understudy::watch(api::ApiClient& api) {
 
   const std::vector<std::string> line = cluster::line_of_stand_ins(roster_);
   const ptrdiff_t place = std::ranges::find(line, host_) - line.begin();
-  const Duration left = api::kLeaseLapse + kHeadStart * std::min(place, kMostHeadStarts) -
-                        api::silence_of_launcher(api);
+  const Duration silence = api::silence_of_launcher(api);
+  const Duration left = api::kLeaseLapse + kHeadStart * std::min(place, kMostHeadStarts) - silence;
   // A new leader counts the silence only from when it is first asked.
   if (left > 0s) return place == 0 ? std::min<Duration>(left, api::kLeaseRenewal) : left;
+  if (silence < cluster::kLapseOnALiveHost && seems_alive(holder)) return api::kLeaseRenewal;
   const bool was_refused = !cluster::why_not_standing_in(roster_, host_).empty();
   start_stand_in(*commission);
   return was_refused ? kAfterARefusal : kShortestWatch;
+}
+
+// Its host answers, and has not seen it end.
+bool Understudy::seems_alive(const cluster::LeaseHolder& holder) {
+  const auto runs = [&] {
+    const std::optional<ProcessId> runner = roster_.runner(holder.host);
+    return runner && runner->text() == holder.process;
+  };
+  return runs() &&
+         cluster::gossip_once(roster_.directory(), roster_).answering.contains(holder.host) &&
+         runs();
 }
 
 void Understudy::start_stand_in(const cluster::Commission& commission) {

@@ -19,6 +19,7 @@ class Understudy {
  private:
   void work(const std::stop_token& stop);
   Duration watch(api::ApiClient& api);  // returns how long to pause
+  bool seems_alive(const cluster::LeaseHolder& holder);
   void start_stand_in(const cluster::Commission& commission);
 
   cluster::Roster roster_;

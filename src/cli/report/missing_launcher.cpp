@@ -9,7 +9,7 @@
 namespace quorra::cli {
 
 std::string missing_launcher(api::ApiClient& api, const cluster::Roster& roster) try {
-  constexpr auto kLongestTakeover = 3 * api::kLeaseLapse;
+  constexpr auto kLongestTakeover = cluster::kLapseOnALiveHost + 2 * api::kLeaseLapse;
   const std::optional<cluster::Commission> commission = cluster::open_commission_in(roster);
   if (!commission) return "";
   const std::chrono::seconds silence = api::silence_of_launcher(api);

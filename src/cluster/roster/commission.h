@@ -50,6 +50,10 @@ struct LeaseHolder {
 
 constexpr char kHolderKey[] = "lease.presence";
 
+// A silent holder that lives, on a host that answers, is waited for this long. It may be the leader
+// that it cannot reach, and its complaints must have time to replace that one.
+constexpr std::chrono::seconds kLapseOnALiveHost{60};
+
 // The latest that is known here. Its term is 0 if there has been none.
 LeaseHolder lease_holder(const Roster& roster);
 void post_lease_holder(Roster& roster, const LeaseHolder& holder);
