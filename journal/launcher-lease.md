@@ -34,6 +34,9 @@ So a holder whose host still answers the other supervisors, and has not seen the
 Our first version let two launchers share a term. A host came back from a cut, and its launcher was refused and ended. Its command had yet to hear of that, and started another,
 which read the successor's term from a roster that had just been updated. For a second it fenced the successor's runs. A test under load showed it. A launcher now runs only if its parent process is the lease's holder.
 
+The same test later found the returning command writing its own host back into the roster, because the successor's host had arrived there a moment before its term. That made the successor's launcher restart, and lose its runs.
+A command now asks the leader before it does so.
+
 A paused launcher keeps its lock in a shared directory. The successor deletes the lock's file, which the old holder already took as a reason to stop.
 
 ## Stopping

@@ -53,10 +53,14 @@ void do_without_a_supervisor(cluster::Roster& roster, const std::string& host) t
   // The next round tries again.
 }
 
-// Another host's start, or a failed one on this host, may have changed these.
-void stay_on_record(cluster::Roster& roster, const cluster::NodeSpec& launcher) try {
+// Another host's start, or a failed one on this host, may have changed these. So may a successor,
+// of whose term the roster may be just about to hear.
+void stay_on_record(cluster::Roster& roster, HeldLease& lease,
+                    const cluster::NodeSpec& launcher) try {
   const std::string& host = launcher.host_config.host;
-  if (roster.spec(launcher.name).value_or(launcher).host_config.host != host) roster.set(launcher);
+  if (roster.spec(launcher.name).value_or(launcher).host_config.host != host &&
+      lease.is_confirmed_now())
+    roster.set(launcher);
   if (!roster.runner(host)) roster.set_runner(host, ProcessId::own());
 } catch (const FileError&) {
   // The next round tries again.
@@ -82,7 +86,7 @@ std::optional<launcher::Ending> launch_all(const Launching& launching,
     const std::optional<launcher::Ending> ending = launcher::read_ending(directory.path());
     if (!ending) restarter.keep(launcher);
     if (poll == 0 || ending) {
-      stay_on_record(roster, launcher);
+      stay_on_record(roster, lease, launcher);
       do_without_a_supervisor(roster, host_config.host);
       const json status = reader.ask_coordinators();
       progress.say(outlook.news(status));

@@ -125,6 +125,14 @@ void HeldLease::confirm() try {
   throw;
 }
 
+bool HeldLease::is_confirmed_now() const try {
+  api::ApiClient api(api::api_access(directory_), 0ms, is_asked_to_stop);
+  api::renew_lease(api, term_, /*is_sure=*/true);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 bool HeldLease::is_called_off(const cluster::Roster& roster) const {
   if (!stands_in_) return false;
   const std::optional<cluster::Commission> now = cluster::commission_in(roster);

@@ -22,6 +22,8 @@ class HeldLease {
   void check(const cluster::Roster& roster);
   // The same, but asks the leader, and waits for its answer.
   void confirm();
+  // Asks once, and is false unless the leader says that the lease is still held.
+  bool is_confirmed_now() const;
   // Whether the user has stopped the command that a stand-in stands in for.
   bool is_called_off(const cluster::Roster& roster) const;
   // For a stand-in that has failed.
