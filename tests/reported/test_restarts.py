@@ -86,7 +86,7 @@ def time_a_restart(study: Study) -> float:
 
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("killed", [1, RANKS // 2, RANKS])
-def test_a_busy_study_sheds_none_of_its_restarted_ranks(study: Study, killed: int) -> None:
+def test_a_busy_study_sheds_no_rank_early_in_a_restart(study: Study, killed: int) -> None:
     began, solvers = play_batch(study, WARM_UP)
     assert solvers.wait() == 0
     calm = time.monotonic() - began

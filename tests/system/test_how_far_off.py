@@ -87,6 +87,7 @@ def test_both_errors_agree_with_numpy(make_cluster: MakeCluster, top: dict[str, 
     reach = (
         {} if top else {"depth": np.maximum(medians.depth - lower, upper - medians.depth).values}
     )
+    assert np.all(reach.get("depth", 0) <= np.ptp(values, axis=0))
     worst = {
         name: check_median(
             rows_of(cluster, name)["p50"], sent, medians[name].values, reach.get(name)

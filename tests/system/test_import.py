@@ -240,3 +240,24 @@ def test_a_file_is_known_again(change: str, now: dict[str, str], expected: list[
         doubts = {one.path: why for one, why in matching.doubts}
         for path, outcome in zip(now, expected):
             assert outcome in doubts[path] if isinstance(outcome, str) else runs[path] == outcome
+
+
+def matched(entries: list[Entry], path: str, stamp: str, digest: str, as_new: bool = False) -> Any:
+    """The file's run, or why it is left out. Every earlier run has counted."""
+    touch(path)
+    matching = Matching(entries, range(len(entries)), lambda _: len(entries), as_new)
+    matching.match([Finished(path, path, Path(path).name, {}, None, stamp, digest)])
+    return [*matching.runs, *(why for _, why in matching.doubts)][0]
+
+
+def test_a_further_run_with_an_old_ones_bytes_counts_once() -> None:
+    entries: list[Entry] = []
+    assert matched(entries, "r/a", "monday", "dry") == 0
+    assert [matched(entries, "r/a", "friday", "dry", as_new=True) for _ in range(2)] == [1, 1]
+    assert [matched(entries, "batch/a", "friday", "dry", as_new=True) for _ in range(2)] == [2, 2]
+
+
+def test_a_file_that_is_changed_after_its_copy_was_imported_is_left_out() -> None:
+    entries: list[Entry] = []
+    assert [matched(entries, path, "", "A") for path in ("r/a", "copy/a")] == [0, 0]
+    assert "has changed" in matched(entries, "r/a", "", "compressed")

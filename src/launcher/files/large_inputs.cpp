@@ -50,8 +50,10 @@ void copy_input(const fs::path& from, const fs::path& to, bool is_private) {
 }
 
 uint64_t RoomForCopies::for_the_unwanted() {
-  if (unwanted_bytes_ == 0)
-    unwanted_bytes_ = std::min<uint64_t>(1 << 30, fs::space(reach(runs_)).available / 8);
+  if (uint64_t unjudged = 0; unwanted_bytes_ == unjudged) {
+    unwanted_bytes_.compare_exchange_strong(
+        unjudged, std::min<uint64_t>(1 << 30, fs::space(reach(runs_)).available / 8));
+  }
   return unwanted_bytes_;
 }
 

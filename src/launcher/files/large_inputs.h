@@ -35,7 +35,7 @@ class RoomForCopies {
   const std::filesystem::path runs_;
   const size_t at_once_;
   std::atomic<uint64_t> approved_bytes_ = kAlwaysAffordable;
-  uint64_t unwanted_bytes_ = 0;  // judged once, so that trees keep their shape
+  std::atomic<uint64_t> unwanted_bytes_ = 0;  // judged once, so that trees keep their shape
 };
 
 }  // namespace quorra::launcher

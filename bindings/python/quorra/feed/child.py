@@ -42,6 +42,8 @@ class _Process:
         facts = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
         self.pid, self.parent, self.began = pid, int(facts[1]), int(facts[19])
         self.environment = os.fsdecode(Path(f"/proc/{pid}/environ").read_bytes()).split("\0")
+        # The launcher's watcher adopts a job's orphans, but is no part of its script.
+        self.is_watcher = b"\0--watch-job\0" in Path(f"/proc/{pid}/cmdline").read_bytes()
 
 
 def _ancestors() -> Iterator[_Process]:
@@ -162,7 +164,7 @@ class Child:
         """Whether one is `srun` or the like, and is not that which started our own script."""
         run = f"QUORRA_RUN={os.environ.get('QUORRA_RUN')}"
         script = _Process(os.getpid()), *(one for one in _ancestors() if run in one.environment)
-        began = 0 if self._process else min(one.began for one in script)
+        began = 0 if self._process else min(one.began for one in script if not one.is_watcher)
         starters = {}
         for pid, (name, _) in processes.items():
             with contextlib.suppress(OSError):

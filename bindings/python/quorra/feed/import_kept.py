@@ -68,7 +68,7 @@ class KeptRuns:
     def found(self) -> list[Finished]:
         """Without the withdrawn ones. One that was imported there is known as it was before."""
         record = Record.read(self._directory / FOLDER / "runs.json")
-        imported = {entry.run: entry for entry in record.entries if record.keys}
+        imported = {entry.run: entry for entry in record.entries}
         maps, runs = self._maps, []
         columns = {name: maps[f"parameter_{name}"].values for name in self._study["parameters"]}
         any_field = self._values(next(iter(self._fields.values())))

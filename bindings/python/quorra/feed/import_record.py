@@ -29,6 +29,7 @@ class Entry:
     name: str
     stamp: str
     digest: str
+    former_paths: list[str] = dataclasses.field(default_factory=list)
 
     def other_input(self, found: Finished) -> str:
         """The name of one that differs, if any does."""
@@ -39,6 +40,7 @@ class Entry:
         )
 
     def follow(self, found: Finished) -> None:
+        self.former_paths = sorted({*self.former_paths, self.path} - {"", found.path})
         self.path, self.name = found.path, found.name
         self.stamp, self.digest = found.stamp, found.digest
 
@@ -82,7 +84,7 @@ class Matching:
         for entry in entries:
             self._index(entry)
 
-    def match(self, found: list[Finished]) -> None:
+    def match(self, found: list[Finished], are_files: bool = True) -> None:
         by_path = {one.path: one for one in found}
 
         def has_left(entry: Entry) -> bool:
@@ -94,6 +96,8 @@ class Matching:
             lambda entry, one: entry.name == one.name,
             lambda entry, one: has_left(entry),
         ]
+        if self._as_new and are_files:  # a further run may have an old one's bytes, if both are dry
+            tests = [lambda entry, one: (entry.path, entry.stamp) == (one.path, one.stamp)]
         for test in tests:
             found = [one for one in found if not self._recognise(one, test)]
         for one in found:
@@ -103,6 +107,8 @@ class Matching:
     def _index(self, entry: Entry) -> None:
         for key in "digest", "path", "name", "run":
             self._by[key, getattr(entry, key)].append(entry)
+        for path in entry.former_paths:
+            self._by["path", path].append(entry)
 
     def _free(self, key: str, value: Any) -> list[Entry]:
         return [entry for entry in self._by[key, value] if entry.run not in self.runs]

@@ -296,7 +296,7 @@ class _Import:
         before = copy.deepcopy(self._record)
         new_id = self._ids_in_own(found, counted) if self._has_own_file else self._new_row
         matching = Matching(self._record.entries, counted, new_id, self._job["as_new"])
-        matching.match(self._with_digests(found))
+        matching.match(self._with_digests(found), not isinstance(self, _ImportOfKept))
         self._left_out += matching.doubts
         if not self._has_own_file and len(self._record.entries) > len(before.entries):
             self._record.fields = self._record.fields or self._fields
