@@ -48,3 +48,33 @@ What is left is the price of the servers. This is the ranks' time by thread, up 
 ## As fast as it will go
 
 **The second question: if the solvers take no time, what gives way first?** The same machines play the same 4,000 runs as fast as they can.
+
+This is one trial, on `66732448`, with the 43 servers that were left, the same viewers, and no faults but the 205 attempts that die. All 4,000 runs counted once, and all 1,763 answers passed their checks.
+`bench/results/lockgate-unpaced.json` has every figure.
+
+| | |
+|---|---|
+| It took | 1,219 s, which is 3.3 runs or 3.2 billion values a second |
+| The limit | 690 s, so it took **1.8 times the limit.** That is the solvers' own 65,900 core-seconds, over their 96 cores. The servers alone would allow 210 s, at the 4.7 ns a value of an idle machine. |
+| Runs started: half, 90%, the last | 545 s, 986 s, 1,107 s |
+| Runs acknowledged | 622 s, 1,056 s, 1,219 s. **The long tail is 163 s.** |
+| Solver machines done | 1,188 s, 1,204 s, 1,218 s |
+| A run's computing and sending: p50, p99 | 25 s, 78 s |
+| The acknowledgment: p50, p99 | 55 s, 124 s. Runs queue there, since 300 go at once. |
+| A whole map: p50, p99 | 3.7 s, 15 s |
+| The servers' cores, up to 90% | 22% in programs, **37% in the kernel,** 3% waiting for the disk, 17% taken by their hosts, and 22% idle. Their disks were busy for 25% of the time. Each sent 67 MB/s. |
+| The solvers' cores, up to 90% | 51% in programs, 17% in the kernel, 9% taken by their hosts, and 23% idle, waiting for acknowledgments. Each machine sent 188 MB/s. |
+| Why the last were last | **A slower machine.** Its host took 23% of its time, its runs computed for 61 s where the others' took 18 to 30, and it ended 14 s after the next. The last ten runs each waited 83 to 102 s for their acknowledgments. |
+| The servers' price | 7.5 ns a value, viewers included; 60 GB of memory; 886 GB of disk |
+
+Of the ranks' 6.7 ns a value up to 90%, the loop took 2.5, counting 2.0, viewers 1.2, and records 0.8. So viewers cost about half as much each second as in the first trial. The code and the pace both differ, so we cannot say what each gave.
+
+## What stands in the way
+
+1. **Under overload, Quorra does its work twice.** The solvers sent 2.6 TB, where the paced study sent 1.3 TB for the same runs. We suspect that staged runs are evicted and sent again, but did not record the evictions.
+2. **Busy ranks are taken for slow ones.** With no fault, ranks were shed 25 times, and shards moved 1,193 times. The servers sent each other 3.5 TB, for 2.5 in the paced study with its eight faults. They wrote 6.2 TB, for 4.5.
+   When every rank is busy, moving a shard only adds work. `test_restarts.py` shows the same on one machine, as an expected failure.
+3. **The network costs more than the arithmetic.** The kernel's time, which includes the tunnel's, is larger than that of all programs. The first two points would cut the solvers' bytes by half, and the servers' by about a third.
+4. **A first map reads its whole chain in the log.** At the true pace that made viewers half of the servers' cost, and made the slowest maps take 25 s.
+
+Neither trial says what three large servers would do. Their loops would each carry fifteen times as much.
