@@ -67,14 +67,14 @@ This is one trial, on `66732448`, with the 43 servers that were left, the same v
 | Why the last were last | **A slower machine.** Its host took 23% of its time, its runs computed for 61 s where the others' took 18 to 30, and it ended 14 s after the next. The last ten runs each waited 83 to 102 s for their acknowledgments. |
 | The servers' price | 7.5 ns a value, viewers included; 60 GB of memory; 886 GB of disk |
 
-Of the ranks' 6.7 ns a value up to 90%, the loop took 2.5, counting 2.0, viewers 1.2, and records 0.8. So viewers cost about half as much each second as in the first trial. The code and the pace both differ, so we cannot say what each gave.
+Of the ranks' 7.0 ns a value up to 90%, the loop took 2.6, counting 2.1, viewers 1.2, and records 0.8. So viewers cost about half as much each second as in the first trial. The code and the pace both differ, so we cannot say what each gave.
 
 ## What stands in the way
 
 1. **Under overload, Quorra does its work twice.** The solvers sent 2.6 TB, where the paced study sent 1.3 TB for the same runs. We suspect that staged runs are evicted and sent again, but did not record the evictions.
 2. **Busy ranks are taken for slow ones.** With no fault, ranks were shed 25 times, and shards moved 1,193 times. The servers sent each other 3.5 TB, for 2.5 in the paced study with its eight faults. They wrote 6.2 TB, for 4.5.
    When every rank is busy, moving a shard only adds work. `test_restarts.py` shows the same on one machine, as an expected failure.
-3. **The network costs more than the arithmetic.** The kernel's time, which includes the tunnel's, is larger than that of all programs. The first two points would cut the solvers' bytes by half, and the servers' by about a third.
+3. **The network costs more than the arithmetic.** The ranks' processes took 27% of their machines' cores, and everything else took 32%, which we suppose is chiefly the tunnel. Mending the first two points should cut the solvers' bytes by half, and the servers' by about a third.
 4. **A first map reads its whole chain in the log.** At the true pace that made viewers half of the servers' cost, and made the slowest maps take 25 s.
 
 Neither trial says what three large servers would do. Their loops would each carry fifteen times as much.
