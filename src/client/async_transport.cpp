@@ -61,6 +61,7 @@ AsyncTransport::AsyncTransport(const study::StudyDirectory& directory)
     links_->network.emplace(links_->loop, links_->credentials)
         .call_through(
             [chosen, study = links_->contacts] { return chosen ? *chosen : study.relays(); });
+    links_->network->share_keys_with_neighbours();
     links_->trouble_ticker.emplace(links_->loop, 500ms, [this] { look_for_trouble(); });
   });
 }

@@ -49,20 +49,24 @@ void LinkOpening::greet() {
   last_heard_ = loop_.now();
   handlers_.on_proved();
   if (!is_dialer()) return read_note();
-  end_.key.is_node || end_.resumption->preferred() ? offer() : await_first_exchange();
+  if (end_.key.is_node || end_.resumption->preferred()) return offer();
+  awaits_first_exchange_ = true;
+  loop_.after(kLongestWaitForKeys, task(&LinkOpening::stop_awaiting));
+  await_first_exchange();
 }
 
+// If whatever it waited for has brought no keys, this link may be the next to try.
 void LinkOpening::await_first_exchange() {
+  if (!awaits_first_exchange_ || end_.resumption->preferred()) return stop_awaiting();
   const std::shared_ptr<FirstExchange> first = end_.first_exchange->lock();
   if (!first) {
     *end_.first_exchange = first_exchange_ = std::make_shared<FirstExchange>();
-    return offer();
+    return stop_awaiting();
   }
   socket_.write_at_once(handshake_.take_output());
-  awaits_first_exchange_ = owes_answer_ = true;
+  owes_answer_ = true;
   first->waiting.emplace_back(
-      lifetime_.guard([this] { loop_.after({}, task(&LinkOpening::stop_awaiting)); }));
-  loop_.after(kLongestWaitForKeys, task(&LinkOpening::stop_awaiting));
+      lifetime_.guard([this] { loop_.after({}, task(&LinkOpening::await_first_exchange)); }));
 }
 
 void LinkOpening::stop_awaiting() {

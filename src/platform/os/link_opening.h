@@ -47,8 +47,9 @@
 
 namespace quorra::inline platform {
 
-// A client's link that is expected to bring the first resumption keys. Its other links wait until
-// this is destroyed, so that one key exchange serves them all.
+// Held by what is expected to bring a client its first resumption keys: one of its links, or a call
+// to a neighbour. Its other links wait until this is destroyed, so that one key exchange at most
+// serves them all.
 struct FirstExchange {
   ~FirstExchange() {
     for (const Task& wake : waiting) wake();

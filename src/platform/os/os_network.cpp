@@ -3,6 +3,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/listener.h"
+#include "platform/os/neighbours.h"
 #include "platform/os/relay_dialer.h"
 #include "platform/os/tcp_link.h"
 
@@ -21,6 +22,7 @@ struct OsNetwork::Parts {
   std::optional<KeyExchanges> exchanges;
   std::set<std::shared_ptr<void>> proved;  // callers whose links are not yet open
   std::optional<Listener> listener;
+  std::optional<Neighbours> neighbours;
 };
 
 OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials)
@@ -54,7 +56,17 @@ void OsNetwork::call_through(std::function<std::vector<Address>()> relays) {
       std::make_shared<RelayDialer>(parts_->loop, parts_->end.key, std::move(relays)));
 }
 
+void OsNetwork::share_keys_with_neighbours() {
+  LinkEnd& end = parts_->end;
+  Neighbours& neighbours = parts_->neighbours.emplace(parts_->loop, end.key, end.resumption);
+  if (end.key.is_node) return;
+  const auto first_keys = std::make_shared<FirstExchange>();
+  *end.first_exchange = first_keys;
+  neighbours.ask(first_keys);
+}
+
 std::unique_ptr<Link> OsNetwork::connect(const std::string& address) {
+  if (parts_->neighbours) parts_->neighbours->answer_if_nobody_does();
   return std::make_unique<TcpLink>(parts_->loop, parts_->end, address);
 }
 
@@ -69,7 +81,9 @@ void OsNetwork::listen(Acceptor accept) {
     const auto on_settled = [&parts, &accept, release, held = std::weak_ptr(caller)](bool open) {
       const auto caller = held.lock();
       if (parts.proved.erase(caller) == 0) release();
-      if (open) accept(std::move(*caller));
+      if (!open) return;
+      if (parts.neighbours) parts.neighbours->answer_if_nobody_does();
+      accept(std::move(*caller));
     };
     *caller = std::make_unique<TcpLink>(parts.loop, parts.end, parts.address, std::move(socket),
                                         TcpLink::Door{*parts.exchanges, on_proved, on_settled});

@@ -34,6 +34,10 @@ class OsNetwork final : public Network {
   // Later links go by way of the relays that this lists, whenever it lists any (relay_dialer.h).
   void call_through(std::function<std::vector<Address>()> relays);
 
+  // A client then asks this machine's other processes for resumption keys before its first link.
+  // It, or a node, also hands its own to later ones (neighbours.h). Call it before any link.
+  void share_keys_with_neighbours();
+
   std::unique_ptr<Link> connect(const std::string& address) override;
   void listen(Acceptor accept) override;
   Duration backlog() const override;

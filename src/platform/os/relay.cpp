@@ -17,9 +17,9 @@ class Relay::Passage : public std::enable_shared_from_this<Passage> {
  public:
   Passage(Relay& relay, Descriptor caller, Task release)
       : relay_(relay), release_(std::move(release)), caller_(relay.loop_, std::move(caller)) {
-    opening_.emplace(relay.loop_, caller_, relay.key_, Handshake::Side::kListener,
-                     RelayOpening::Handlers{[] {}, std::bind_front(&Passage::call, this),
-                                            [this](const std::string&) { close(); }});
+    opening_.emplace(relay.loop_, caller_, relay.key_, Handshake::Side::kListener, kRelaysName,
+                     ShortTalk::Handlers{[] {}, std::bind_front(&Passage::call, this),
+                                         [this](const std::string&) { close(); }});
     relay.loop_.after(kOpeningDeadline, lifetime_.guard([this] {
       if (opening_) close();
     }));
@@ -86,7 +86,7 @@ class Relay::Passage : public std::enable_shared_from_this<Passage> {
   Task release_;  // while the listener holds it
   bool is_to_coordinator_ = false, has_carried_ = false;
   Socket caller_;
-  std::optional<RelayOpening> opening_;
+  std::optional<ShortTalk> opening_;
   std::shared_ptr<void> dialing_;
   std::unique_ptr<Socket> server_;
   Lifetime lifetime_;

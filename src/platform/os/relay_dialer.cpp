@@ -44,9 +44,9 @@ class RelayDialer::Call {
       record().doubted_from = Time::max();
       opening_.value().say(server_);
     };
-    opening_.emplace(loop(), *socket_, dialer_->key_, Handshake::Side::kDialer,
-                     RelayOpening::Handlers{ask, std::bind_front(&Call::finish, this),
-                                            std::bind_front(&Call::fail, this)});
+    opening_.emplace(loop(), *socket_, dialer_->key_, Handshake::Side::kDialer, kRelaysName,
+                     ShortTalk::Handlers{ask, std::bind_front(&Call::finish, this),
+                                         std::bind_front(&Call::fail, this)});
   }
 
   void fail(const std::string& problem) {
@@ -74,7 +74,7 @@ class RelayDialer::Call {
   size_t tried_ = 0;
   std::shared_ptr<void> dialing_;
   std::unique_ptr<Socket> socket_;
-  std::optional<RelayOpening> opening_;
+  std::optional<ShortTalk> opening_;
 };
 
 std::shared_ptr<void> RelayDialer::dial(const Address& server, Socket::Dialed done) {

@@ -9,39 +9,11 @@
 //    fail.
 #pragma once
 
-#include "platform/os/handshake.h"
-#include "platform/os/socket.h"
+#include "platform/os/short_talk.h"
 
 namespace quorra::inline platform {
 
-// Either side of steps 1 and 2. It reads nothing that comes after.
-class RelayOpening {
- public:
-  // Each may destroy the opening, except the first.
-  struct Handlers {
-    Task on_proved;
-    std::function<void(const std::string& text)> on_heard;
-    std::function<void(const std::string& reason)> on_failed;
-  };
-
-  // `socket` must outlive the opening.
-  RelayOpening(OsLoop& loop, Socket& socket, const LinkKey& key, Handshake::Side side,
-               Handlers handlers);
-
-  // Once the peer has proved itself. Throws NetworkError.
-  void say(std::string_view text);
-
- private:
-  void advance();
-  bool has_heard_all();
-
-  Socket& socket_;
-  const Handlers handlers_;
-  Handshake handshake_;
-  bool is_proved_ = false;
-  Bytes heard_ = Bytes(sizeof(uint16_t));
-  size_t filled_ = 0;
-  Lifetime lifetime_;
-};
+// Steps 1 and 2 are a ShortTalk with this listener, which no node's address can be.
+constexpr char kRelaysName[] = "relay";
 
 }  // namespace quorra::inline platform

@@ -1,22 +1,21 @@
-#include "platform/os/relay_opening.h"
+#include "platform/os/short_talk.h"
 
 #include "platform/base/codec.h"
 
 namespace quorra::inline platform {
 namespace {
 
-constexpr char kRelaysName[] = "relay";  // which no node's address can be
 constexpr size_t kLongestText = 1024;
 
 }  // namespace
 
-RelayOpening::RelayOpening(OsLoop& loop, Socket& socket, const LinkKey& key, Handshake::Side side,
-                           Handlers handlers)
-    : socket_(socket), handlers_(std::move(handlers)), handshake_(key, side, kRelaysName) {
+ShortTalk::ShortTalk(OsLoop& loop, Socket& socket, const LinkKey& key, Handshake::Side side,
+                     std::string_view listener, Handlers handlers)
+    : socket_(socket), handlers_(std::move(handlers)), handshake_(key, side, listener) {
   loop.after({}, lifetime_.guard([this] { advance(); }));
 }
 
-void RelayOpening::say(std::string_view text) {
+void ShortTalk::say(std::string_view text) {
   const ByteView body = bytes_of(text.substr(0, kLongestText));
   Bytes bytes = handshake_.take_output();
   Encoder(bytes).put(static_cast<uint16_t>(body.size()));
@@ -24,7 +23,7 @@ void RelayOpening::say(std::string_view text) {
   socket_.write_at_once(bytes);
 }
 
-void RelayOpening::advance() {
+void ShortTalk::advance() {
   const Handlers handlers = handlers_;
   try {
     if (!is_proved_ && (is_proved_ = handshake_.advance(socket_))) handlers.on_proved();
@@ -36,7 +35,7 @@ void RelayOpening::advance() {
   handlers.on_heard(std::string(text_of(std::span(heard_).subspan(sizeof(uint16_t)))));
 }
 
-bool RelayOpening::has_heard_all() {
+bool ShortTalk::has_heard_all() {
   while (filled_ < heard_.size()) {
     const size_t count = socket_.read_into(std::span(heard_).subspan(filled_));
     if (count == 0) return false;
