@@ -12,7 +12,7 @@
 namespace quorra::api {
 
 // Long enough to gather one answer, or to fill a page.
-constexpr Duration kBriefPin = 30s;
+using wire::kBriefPin;
 
 // What the routes work with: the ledger, the ranks and a thread for heavy work. Use it on the
 // coordinator's loop. If a callback throws, or the ledger cannot be had, the call is answered with

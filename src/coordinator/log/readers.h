@@ -35,6 +35,7 @@ class Readers {
   struct Pins {
     std::vector<Epoch> listed;  // those that would last longest, in that order
     wire::EpochSpan further;    // around all the others
+    wire::LastingPins lasting;
   };
   Pins pins();
 

@@ -309,6 +309,26 @@ TEST(Reading, ReadRenewsAPinInFullHoweverManyOthersThereAre) {
   EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
 }
 
+// As when an export is suspended. Viewers meanwhile pin newer epochs, briefly.
+TEST(Reading, PinThatNobodyRenewsOutlastsChangesOfLeaderAndThenEnds) {
+  SimulatedStudy study({.coordinators = 3, .runs = 80, .checkpoint_log_ratio = 0.01});
+  study.complete_runs(0, 3);
+  const View pinned = study.try_view(5s, 600s).value();
+  const Snapshot before = study.try_read(pinned).value();
+
+  for (RunId run = 3; run < 80; ++run) {
+    if (run == 3 || run == 40) study.leader()->node().kill();
+    study.complete_runs(run, run + 1);
+    study.world.run_for(2s);
+    study.try_view(5s, 30s);
+  }
+  const std::optional<Snapshot> after = study.try_read(pinned);
+  ASSERT_TRUE(after);
+  EXPECT_EQ(after->maps, before.maps);
+  study.world.run_for(480s);
+  EXPECT_FALSE(study.try_read(pinned));
+}
+
 TEST(Reading, PinnedEpochOutlivesCheckpointsUntilThePinEnds) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   study.complete_runs(0, 3);
