@@ -76,5 +76,5 @@ The aim of 2.5 times the reader's time is missed. The large files still need the
 
 - With `--as-new`, a further run that had an old one's bytes, as dry runs do, was taken for the old one, and so was lost. That option now knows a file again only by its path and its times.
 - Importing a copy of a folder made the record forget the first path, so a file that was then changed there counted again. An entry now keeps its former paths.
-- `--from` ignored the digests of a study that had a file of its own, so the same files could count again afterwards. This mend has no test yet.
-- One case is open. In a study with no parameters and no command, a solver can take the id that an interrupted import had recorded, and the file then passes for counted.
+- `--from` ignored the digests of a study that had a file of its own, so the same files could count again afterwards.
+- A file that was [saved again under another name](bugs/an-import-counts-a-file-that-was-saved-again.md) counted twice, and one [whose id a solver had used](bugs/an-import-takes-a-solvers-run-for-its-file.md) never did.

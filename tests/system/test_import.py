@@ -1,5 +1,6 @@
 """`quorra import` counts each finished run once, with its own row of the table."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -17,6 +18,7 @@ import pytest
 import quorra
 from quorra._api import Api
 from quorra._command import find_program, run_program
+from quorra.feed import importing
 from quorra.feed.import_files import Finished, find_runs, rows_of
 from quorra.feed.import_record import Entry, Matching
 from support.synthetic import Array
@@ -29,7 +31,7 @@ def flood(seed: int) -> Array:
     return np.random.default_rng(seed).uniform(0, 3, SHAPE).astype("f4")
 
 
-def save(file: str, values: Array) -> None:
+def save(file: str, values: Array, kind: str = "f4", history: str = "") -> None:
     """With y falling, as in most rasters."""
     Path(file).parent.mkdir(exist_ok=True)
     with netCDF4.Dataset(file, "w") as data:
@@ -37,7 +39,8 @@ def save(file: str, values: Array) -> None:
             data.createDimension(name, size)
             axis = data.createVariable(name, "f8", (name,))
             axis[:], axis.units = np.arange(size) * step, "s" if name == "time" else "m"
-        depth = data.createVariable("depth", "f4", ("time", "y", "x"))
+        depth = data.createVariable("depth", kind, ("time", "y", "x"))
+        data.history = history
         depth[:], depth.units = values[:, ::-1], "m"
 
 
@@ -124,6 +127,77 @@ def test_an_import_that_is_killed_goes_on_in_a_study_that_is_up() -> None:
     imported(*sorted(map(str, Path("runs").iterdir()), reverse=True))
     assert api.is_running()
     assert_maps_of(range(40))
+
+
+def test_a_run_that_is_saved_again_under_another_name_is_asked_about() -> None:
+    for seed in range(3):
+        save(f"runs/{seed}.nc", flood(seed))
+    save("runs/2-tidied.nc", flood(2), history="tidied")
+    said = imported("runs", f"--absolute-error={ERROR}", code=1)
+    assert "3 runs imported" in said and "the same values as 2-tidied.nc" in said
+    shutil.rmtree("runs")
+    save("runs/first.nc", flood(0), "f8", "converted")
+    save("runs/new.nc", flood(3))
+    said = imported("runs", code=1)
+    assert "1 runs imported" in said and "runs/first.nc: it has the same values as 0.nc" in said
+    assert "1 runs imported, 1 had counted before" in imported("runs", "--as-new")
+    assert_maps_of([0, 1, 2, 3, 0])
+
+
+def begin_without_parameters(directory: str) -> None:
+    Path("study.toml").write_text(f'name="a"\ncells=30\nsteps=4\nruns.count=2\n{KEPT}')
+    run_program(Path(directory), "up", "study.toml")
+
+
+def solve(run: int, seed: int) -> None:
+    with quorra.attach(np.arange(30), dir="study", run=run) as writer:
+        for step, values in enumerate(flood(seed)):
+            writer.send("depth", step, values.ravel())
+
+
+def test_a_file_whose_id_a_solver_has_used_gets_another() -> None:
+    begin_without_parameters("study")
+    save("runs/a.nc", flood(0))
+    save("runs/b.nc", flood(1)[:2])
+    assert "1 runs imported" in imported("runs", code=1)
+    Api.of_directory(Path("study").absolute(), None).json("/v1/retries", {"runs": [1]})
+    solve(1, 2)
+    assert "2 runs imported" in imported("--from=study", into="joined")
+    save("runs/b.nc", flood(1))
+    for directory in "study", "joined":
+        assert "1 runs imported, 1 had counted before" in imported("runs", into=directory)
+        assert_maps_of(range(3), directory)
+
+
+def test_so_does_one_whose_id_is_used_during_the_import() -> None:
+    begin_without_parameters("study")
+    for seed in range(2):
+        save(f"runs/{seed}.nc", flood(seed))
+    job: dict[str, Any] = {"dir": "study", "patterns": ["runs"], "keys": {}, "has_begun": True}
+    job |= dict.fromkeys(("study_file", "ids", "ended", "as_new", "has_command"), "")
+    job |= {"fields": [], "for_the_feed": [], "of_new_fields": {}, "jobs": 1}
+
+    class Overtaken(importing._Import):
+        def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
+            if 0 in runs:
+                solve(0, 2)
+            return super()._send(runs)
+
+    with contextlib.ExitStack() as at_exit:
+        assert Overtaken(job, at_exit).run() == 0
+    assert_maps_of(range(3))
+
+
+def test_the_files_of_a_study_with_its_own_file_count_once_in_one_that_took_its_runs() -> None:
+    begin_without_parameters("study")
+    for seed in range(2):
+        save(f"runs/{seed}.nc", flood(seed))
+    imported("runs")
+    assert "2 runs imported" in imported("--from=study", into="joined")
+    assert "0 runs imported, 2 had counted before" in imported("runs", into="joined")
+    save("again/other.nc", flood(1), history="tidied")
+    assert "the same values as 1.nc" in imported("again", into="joined", code=1)
+    assert_maps_of(range(2), "joined")
 
 
 def test_folders_of_steps_fill_the_runs_that_a_stopped_study_has_drawn() -> None:
@@ -261,3 +335,25 @@ def test_a_file_that_is_changed_after_its_copy_was_imported_is_left_out() -> Non
     entries: list[Entry] = []
     assert [matched(entries, path, "", "A") for path in ("r/a", "copy/a")] == [0, 0]
     assert "has changed" in matched(entries, "r/a", "", "compressed")
+
+
+@pytest.mark.parametrize(
+    "has_counted, path, inputs, expected",
+    [
+        (True, "r/b", {"q": "1"}, "same values"),
+        (True, "r/b", {"q": "2"}, 1),  # as dry as the other, with its own row
+        (False, "r/a", {"q": "1"}, 0),  # its units were mended
+        (False, "r/b", None, 0),  # and it was renamed too
+    ],
+)
+def test_a_file_with_an_earlier_ones_values(
+    has_counted: bool, path: str, inputs: Any, expected: Any
+) -> None:
+    touch(path)
+    entries = [Entry(0, "a", {"q": "1"}, "r/a", "a", "", "old bytes", values="V")]
+    matching = Matching(entries, [0] * has_counted, lambda _: len(entries), False)
+    matching.match([Finished(path, path, path[-1], {}, inputs, "", "new bytes", "V")])
+    if isinstance(expected, str):
+        assert expected in matching.doubts[0][1] and not matching.runs
+    else:
+        assert [*matching.runs] == [expected]

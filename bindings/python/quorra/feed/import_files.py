@@ -35,6 +35,7 @@ class Finished:
     inputs: Row | None = None  # unless no table was given
     stamp: str = ""  # of its files' sizes and times
     digest: str = ""  # of their bytes
+    values: str = ""  # a digest of their fields' arrays, unless those cannot be read
 
     def files(self, within: Sequence[str]) -> list[Path]:
         """Those that hold its values. `within` are the patterns of a folder's fields."""

@@ -14,7 +14,7 @@ from quorra._api import Api
 from quorra.errors import BadInput
 from quorra.feed import quantities
 from quorra.feed.import_files import Finished
-from quorra.feed.import_record import FOLDER, Record
+from quorra.feed.import_record import FOLDER, Record, note_attempt, without_the_taken
 
 _VALUES_AT_ONCE = 1 << 24
 
@@ -68,7 +68,9 @@ class KeptRuns:
     def found(self) -> list[Finished]:
         """Without the withdrawn ones. One that was imported there is known as it was before."""
         record = Record.read(self._directory / FOLDER / "runs.json")
-        imported = {entry.run: entry for entry in record.entries}
+        imported = {
+            entry.run: entry for entry in without_the_taken(record.entries, self._directory)
+        }
         maps, runs = self._maps, []
         columns = {name: maps[f"parameter_{name}"].values for name in self._study["parameters"]}
         any_field = self._values(next(iter(self._fields.values())))
@@ -78,10 +80,11 @@ class KeptRuns:
             inputs = {name: str(column[index]) for name, column in columns.items()}
             name = path = f"{self._study['name']}-{self._study['study_id']}/{run}"
             digest = hashlib.sha256(name.encode()).hexdigest()[:32]
+            values = ""
             if entry := imported.get(run):
-                name, path, digest = entry.name, entry.path, entry.digest
+                name, path, digest, values = entry.name, entry.path, entry.digest, entry.values
             shown = f"run {run} of {self._directory}"
-            runs.append(Finished(shown, path, name, {}, inputs, str(index), digest))
+            runs.append(Finished(shown, path, name, {}, inputs, str(index), digest, values))
         if not runs:
             raise BadInput(f"no run has counted in {self._directory}.")
         return runs
@@ -124,10 +127,12 @@ class KeptRuns:
         ]
         return np.stack(axes, -1) if axes else None
 
-    def send(self, run_id: int, found: Finished, target: Path, centres: Any) -> None:
-        """Any thread may call it."""
+    def send(self, run_id: int, found: Finished, target: Path, centres: Any, notes: bool) -> None:
+        """Any thread may call it. It `notes` its attempt if the run may have any id."""
         cells = self._study["cells"]
         with quorra.attach(np.arange(cells), dir=target, run=run_id, centres=centres) as run:
+            if notes:
+                note_attempt(target, run_id, run.attempt)
             at_once = max(1, _VALUES_AT_ONCE // cells)
             for first in range(0, run.steps, at_once):
                 for name, field in self._fields.items():

@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
+import hashlib
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -78,12 +79,50 @@ def _size_in(output: Output, name: str, is_vector: bool) -> int:
     raise BadInput(f"{output.path} does not say which axes of '{name}' are cells.\n  {_STUDY_FILE}")
 
 
+def _files_of(run: Finished, source: Source) -> list[Path]:
+    if not Path(run.shown).is_dir():
+        return [Path(run.shown)]
+    pattern = f"{run.shown}/{source.files}"
+    matched = map(Path, patterns.matches(pattern))
+    return in_order(pattern, {one: one.stat().st_mtime_ns for one in matched})
+
+
+def _steps_in(
+    files: list[Path], name: str, source: Source, job: dict[str, Any]
+) -> Iterator[tuple[Path, int, Step]]:
+    """Each with its file, which is still open, and its size."""
+    size = 0
+    for file in files:
+        with contextlib.closing(open_output(file, job["ids"])) as output:
+            size = size or _size_in(output, name, source.is_vector)
+            any_mesh = "--any-mesh" in job["for_the_feed"]
+            for step in output.steps(Wanted(name, size, source.is_vector, any_mesh=any_mesh)):
+                yield file, size, step
+
+
+def digest_of_values(run: Finished, options: list[str], job: dict[str, Any]) -> str:
+    """The same however the arrays are saved, even in single precision. Empty if that is unknown.
+
+    `options` are the feed's --field.
+    """
+    arrays = []
+    try:
+        for source in map(Source.without_study, options):
+            for name in source.arrays:
+                digest = hashlib.sha256()
+                with contextlib.suppress(NoSuchArray), np.errstate(over="ignore"):
+                    for _, _, step in _steps_in(_files_of(run, source), name, source, job):
+                        values = np.ma.filled(step.values.astype("<f4"), np.nan)
+                        values[np.isnan(values)] = np.nan  # which has many forms, as has zero
+                        digest.update(np.ascontiguousarray(values + np.float32(0)).data)
+                    arrays.append(digest.digest())
+    except Exception:  # the feed will say why, if it cannot read them either
+        return ""
+    return hashlib.sha256(b"".join(sorted(arrays))).hexdigest()[:32] if arrays else ""
+
+
 def _look_at(run: Finished, source: Source, job: dict[str, Any]) -> _Seen:
-    files = [Path(run.shown)]
-    if files[0].is_dir():
-        pattern = f"{run.shown}/{source.files}"
-        matched = map(Path, patterns.matches(pattern))
-        files = in_order(pattern, {one: one.stat().st_mtime_ns for one in matched})
+    files = _files_of(run, source)
     found, lacking = [], []
     for name in source.arrays:  # some may be constant, as a bed is
         try:
@@ -100,16 +139,12 @@ def _look_at(run: Finished, source: Source, job: dict[str, Any]) -> _Seen:
 
 def _array_in(files: list[Path], name: str, source: Source, job: dict[str, Any]) -> _Seen:
     seen: _Seen | None = None
-    for file in files:
-        with contextlib.closing(open_output(file, job["ids"])) as output:
-            size = seen.size if seen else _size_in(output, name, source.is_vector)
-            wanted = Wanted(name, size, source.is_vector)
-            for step in output.steps(wanted._replace(any_mesh="--any-mesh" in job["for_the_feed"])):
-                if not seen:
-                    centres = step.centres()
-                    seen = _Seen(file, size, step._replace(centres=lambda: centres), [], False)
-                seen.times.append(step.when)
-                seen.has_gaps |= np.ma.is_masked(step.values) or bool(np.isnan(step.values).any())
+    for file, size, step in _steps_in(files, name, source, job):
+        if not seen:
+            centres = step.centres()
+            seen = _Seen(file, size, step._replace(centres=lambda: centres), [], False)
+        seen.times.append(step.when)
+        seen.has_gaps |= np.ma.is_masked(step.values) or bool(np.isnan(step.values).any())
     if not seen:
         raise BadInput(f"no file of '{source.field}' has a step: {source.files}")
     return seen

@@ -13,10 +13,12 @@ import os
 from pathlib import Path
 from typing import Any, Callable, Collection
 
+from quorra._api import Api
 from quorra.feed.import_files import Finished, Row, plain_value
 from quorra.study import replace_text
 
 FOLDER = "import"  # in the study's directory
+_ATTEMPTS = f"{FOLDER}/attempts"
 _AS_NEW = "If it is a further run, give --as-new."
 
 
@@ -30,6 +32,8 @@ class Entry:
     stamp: str
     digest: str
     former_paths: list[str] = dataclasses.field(default_factory=list)
+    values: str = ""
+    has_any_id: bool = False  # so a solver that counts with it is another run
 
     def other_input(self, found: Finished) -> str:
         """The name of one that differs, if any does."""
@@ -43,6 +47,7 @@ class Entry:
         self.former_paths = sorted({*self.former_paths, self.path} - {"", found.path})
         self.path, self.name = found.path, found.name
         self.stamp, self.digest = found.stamp, found.digest
+        self.values = found.values
 
 
 @dataclasses.dataclass
@@ -105,7 +110,7 @@ class Matching:
                 self.doubts.append((one, doubt))
 
     def _index(self, entry: Entry) -> None:
-        for key in "digest", "path", "name", "run":
+        for key in "digest", "values", "path", "name", "run":
             self._by[key, getattr(entry, key)].append(entry)
         for path in entry.former_paths:
             self._by["path", path].append(entry)
@@ -126,9 +131,10 @@ class Matching:
 
     def _place(self, one: Finished) -> str:
         """Returns the doubt, if there is one."""
-        if not self._as_new and (doubt := self._doubt_of_twins(one)):
+        if not self._as_new and (doubt := self._doubt_of_twins(one) or self._doubt_of_values(one)):
             return doubt
-        moved = [it for it in self._free("name", one.name) if not os.path.lexists(it.path)]
+        alike = [it for it in self._with_values_of(one) if self._is_unsent(it)]
+        moved = [it for it in self._free("name", one.name) + alike if not os.path.lexists(it.path)]
         earlier = self._free("path", one.path) + [it for it in moved if not it.other_input(one)]
         if one.inputs and "run" in one.inputs:  # so it can be no other
             earlier = self._by["run", int(one.inputs["run"])]
@@ -136,6 +142,7 @@ class Matching:
         if mended:
             self._take(mended[0], one)
             self._by["digest", one.digest].append(mended[0])
+            self._by["values", one.values].append(mended[0])
         elif earlier and "run" in earlier[0].inputs:
             return f"run {earlier[0].run} has counted, from a file with other contents."
         elif earlier and not self._as_new:
@@ -155,9 +162,55 @@ class Matching:
                     f"it has the bytes of run {twin.run}, whose {name} was {twin.inputs.get(name)}"
                     f", and not {(one.inputs or {})[name]}. {_AS_NEW}"
                 )
-            has_own_row = one.inputs is not None and (
-                twin.run in self.runs or twin.other_input(one)
-            )
-            if not has_own_row:
+            if not self._has_own_row(one, twin):
                 return f"it has the same bytes as {twin.name}, which is run {twin.run}. {_AS_NEW}"
         return ""
+
+    def _is_unsent(self, entry: Entry) -> bool:
+        return entry.run not in self._counted and entry.run not in self.runs
+
+    def _with_values_of(self, one: Finished) -> list[Entry]:
+        twins = self._by["values", one.values] if one.values else []
+        return [twin for twin in twins if twin.values == one.values]
+
+    def _doubt_of_values(self, one: Finished) -> str:
+        """It may be a run that was saved again, or a further one that is just as dry."""
+        for twin in self._with_values_of(one):
+            if not (self._is_unsent(twin) or self._has_own_row(one, twin)):
+                return (
+                    f"it has the same values as {twin.name} had, which is run {twin.run}, and may "
+                    f"be that run saved again. {_AS_NEW}"
+                )
+        return ""
+
+    def _has_own_row(self, one: Finished, twin: Entry) -> bool:
+        return one.inputs is not None and (twin.run in self.runs or bool(twin.other_input(one)))
+
+
+def note_attempt(study: Path, run: int, attempt: int) -> None:
+    """Call it before that attempt may count. Any process of the import may."""
+    with open(study / _ATTEMPTS, "a") as file:
+        print(f"\n{run} {attempt};", end="", file=file, flush=True)  # the last may have been cut
+        os.fsync(file.fileno())
+
+
+def without_the_taken(entries: list[Entry], study: Path) -> list[Entry]:
+    """Without those whose ids have counted with a solver's values. Its servers must be up."""
+    if not any(entry.has_any_id for entry in entries):
+        return entries
+    api, first = Api.of_directory(study, None), 0
+    counted: dict[int, int] = {}
+    while first is not None:
+        page = api.json(f"/v1/runs?state=committed&limit=1000&first={first}")
+        attempts = (attempt for run in page["runs"] for attempt in run["attempts"])
+        counted |= {it["run"]: it["attempt"] for it in attempts if it["state"] == "committed"}
+        first = page["next"]
+    ours = set((study / _ATTEMPTS).read_text(errors="replace").split("\n"))
+    taken = {run for run, attempt in counted.items() if f"{run} {attempt};" not in ours}
+    return [entry for entry in entries if not (entry.has_any_id and entry.run in taken)]
+
+
+def begin_attempts(study: Path) -> None:
+    """Call it before a record is saved in which some entry `has_any_id`."""
+    if not (study / _ATTEMPTS).exists():
+        replace_text(study / _ATTEMPTS, "")

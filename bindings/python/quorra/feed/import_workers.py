@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import ctypes
 import gc
@@ -9,15 +10,18 @@ import importlib
 import multiprocessing
 import os
 import signal
-from concurrent.futures import ProcessPoolExecutor
+import warnings
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from pathlib import Path
-from typing import Any, Iterable, Sequence
+from typing import Any, Callable, Iterable, Sequence
 
 import quorra
-from quorra.errors import BadInput
+from quorra.errors import BadInput, QuorraError
 from quorra.feed import vtk_files
 from quorra.feed.child import PR_SET_PDEATHSIG
 from quorra.feed.import_files import Finished, as_pattern, stamp_of_all
+from quorra.feed.import_keys import digest_of_values
+from quorra.feed.import_record import note_attempt
 from quorra.feed.main import feed
 from quorra.feed.sender import Sender
 
@@ -53,7 +57,7 @@ def _begin(parent: int) -> None:
 
 
 class Workers(ProcessPoolExecutor):
-    """For `send_files`, with the ids of runs below `runs`."""
+    """For `send_files` or `read_values`, with the ids of runs below `runs`."""
 
     def __init__(self, job: dict[str, Any], count: int, runs: int) -> None:
         global _job, _in_hand
@@ -65,6 +69,39 @@ class Workers(ProcessPoolExecutor):
     def in_hand(self) -> list[int]:
         """The runs that were being read when a worker died."""
         return [run for run, is_so in enumerate(_in_hand) if is_so]
+
+
+def despite_crashes(
+    job: dict[str, Any], count: int, runs: list[int], work: Callable[[Workers, list[int]], None]
+) -> dict[int, BaseException]:
+    """A library may crash on a damaged file. Returns the runs at which `work` does, with why."""
+    errors: dict[int, BaseException] = {}
+    batches = collections.deque([runs] if runs else [])
+    while batches:
+        ids = batches.popleft()
+        with Workers(job, min(count, len(ids)), max(ids) + 1) as workers:
+            try:
+                work(workers, ids)
+            except BrokenExecutor:
+                suspects = workers.in_hand()
+                if not suspects:
+                    raise QuorraError("a worker was killed. Repeat the command.") from None
+                if len(ids) == 1:
+                    errors[ids[0]] = BadInput("its reader crashed, or ran out of memory.")
+                else:
+                    rest = [run for run in ids if run not in suspects]
+                    batches += [[run] for run in suspects] + [rest] * bool(rest)
+    return errors
+
+
+def read_values(index: int, found: Finished, options: list[str]) -> str:
+    """Returns their digest. The job is the import's."""
+    _in_hand[index] = True
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # the feed gives them
+        digest = digest_of_values(found, options, _job)
+    _in_hand[index] = False
+    return digest
 
 
 class _Checked(Sender):
@@ -81,6 +118,8 @@ class _Checked(Sender):
 
     def _finish(self, run: quorra.Run) -> None:
         self.check_files()
+        if self._job["has_any_ids"]:
+            note_attempt(Path(self._job["dir"]), run.id, run.attempt)
         run._is_the_solver = False
         run.finish()
 

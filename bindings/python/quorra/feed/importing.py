@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import copy
 import itertools
@@ -12,7 +11,7 @@ import signal
 import sys
 import tempfile
 import warnings
-from concurrent.futures import BrokenExecutor, Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
@@ -24,8 +23,15 @@ from quorra.errors import BadInput, QuorraError, RunsFailed
 from quorra.feed import import_files, import_keys
 from quorra.feed.import_files import Finished, Row
 from quorra.feed.import_kept import KeptRuns
-from quorra.feed.import_record import FOLDER, Matching, Record
-from quorra.feed.import_workers import Workers, load_readers, send_files, usual_workers
+from quorra.feed.import_record import FOLDER, Matching, Record, begin_attempts, without_the_taken
+from quorra.feed.import_workers import (
+    Workers,
+    despite_crashes,
+    load_readers,
+    read_values,
+    send_files,
+    usual_workers,
+)
 from quorra.feed.main import decoded, read_sources
 from quorra.feed.series import Writers
 from quorra.feed.source import Source
@@ -96,7 +102,7 @@ class _Import:
         self._has_own_file = is_planned or (job["has_begun"] and not self._record.keys)
         self._fields: list[str] = job["fields"] or self._record.fields
         self._left_out: list[tuple[Finished, str]] = []
-        self._was_up = self._will_stop = False
+        self._was_up = self._will_stop = self._has_any_ids = False
 
     def run(self) -> int:
         found = self._find()
@@ -115,16 +121,31 @@ class _Import:
         else:
             self._record.keys = self._keys(self._keys_shown_by(found))
         counted = self._counted() if self._job["has_begun"] or self._has_own_file else set()
-        runs = self._give_ids(found, counted)
-        waiting = {run: one for run, one in runs.items() if run not in counted}
-        errors = self._send(waiting) if waiting else {}
+        self._forget_the_taken()
+        before = counted
+        while True:
+            self._left_out = []
+            runs = self._give_ids(found, counted)
+            waiting = {run: one for run, one in runs.items() if run not in counted}
+            errors = self._send(waiting) if waiting else {}
+            counted = self._counted()
+            if not self._forget_the_taken():
+                break
+        errors = {run: error for run, error in sorted(errors.items()) if run not in counted}
         self._left_out += ((runs[run], _reason(error)) for run, error in errors.items())
         if not self._job["has_command"]:  # or its launcher may yet make them
             for first in range(0, len(errors), _PAGE):
                 self._api().json("/v1/cancellations", {"runs": [*errors][first : first + _PAGE]})
         total = self._api().json("/v1/status")["committed"]
-        self._report(len(waiting) - len(errors), len(runs) - len(waiting), total)
+        old = len(runs.keys() & before)
+        self._report(len(runs) - old - len(errors), old, total)
         return _INCOMPLETE if self._left_out else 0
+
+    def _forget_the_taken(self) -> bool:
+        """Returns whether a solver had used any file's id. That file then needs another."""
+        entries = self._record.entries
+        self._record.entries = without_the_taken(entries, self._directory)
+        return len(self._record.entries) < len(entries)
 
     def _saved_record(self) -> Record:
         return Record.read(self._folder / "runs.json") if self._job["has_begun"] else Record()
@@ -236,6 +257,8 @@ class _Import:
         own = list(self._own_runs())
         if len(own[0]) == 1 and not (found[0].filled or self._job["has_command"]):
             if "table" not in self._job:  # the runs are all alike, so any id will do
+                self._has_any_ids = True
+                begin_attempts(self._directory)
                 taken = counted | {entry.run for entry in self._record.entries}
                 free = (run for run in itertools.count() if run not in taken)
                 return lambda _: next(free)
@@ -290,7 +313,30 @@ class _Import:
                 faults.append(fault)
                 bar.update()
         self._left_out += ((one, fault) for one, fault in zip(found, faults) if fault)
-        return [one for one, fault in zip(found, faults) if not fault]
+        return self._with_values([one for one, fault in zip(found, faults) if not fault])
+
+    def _with_values(self, found: list[Finished]) -> list[Finished]:
+        known = {entry.digest: entry.values for entry in self._record.entries}
+        for one in found:
+            one.values = known.get(one.digest, "")
+        if not (unread := [index for index, one in enumerate(found) if not one.values]):
+            return found
+        self._choose_fields()
+        options, cores = self._field_options(found[0]), len(os.sched_getaffinity(0))
+        load_readers(found[0].files(self._within(found[0])))
+
+        def read(workers: Workers, indices: list[int]) -> None:
+            indices = [index for index in indices if not found[index].values]
+            arguments = indices, (found[it] for it in indices), itertools.repeat(options)
+            for index, values in zip(indices, workers.map(read_values, *arguments)):
+                found[index].values = values
+                bar.update()
+
+        with _progress(
+            "comparing", len(unread)
+        ) as bar:  # one that crashes is named when it is sent
+            despite_crashes(self._job, min(self._job["jobs"] or cores, cores), unread, read)
+        return found
 
     def _give_ids(self, found: list[Finished], counted: set[int]) -> dict[int, Finished]:
         before = copy.deepcopy(self._record)
@@ -298,6 +344,8 @@ class _Import:
         matching = Matching(self._record.entries, counted, new_id, self._job["as_new"])
         matching.match(self._with_digests(found), not isinstance(self, _ImportOfKept))
         self._left_out += matching.doubts
+        for entry in self._record.entries:
+            entry.has_any_id |= self._has_any_ids and entry.run not in counted
         if not self._has_own_file and len(self._record.entries) > len(before.entries):
             self._record.fields = self._record.fields or self._fields
             self._start_ours(before)
@@ -310,17 +358,23 @@ class _Import:
             self._api().json("/v1/settings", {"run_count": needed})
         return matching.runs
 
-    def _feeds_job(self, found: Finished) -> dict[str, Any]:
+    def _choose_fields(self) -> None:
         if not self._fields:
             fields = self._api().json("/v1/study")["fields"]
             self._fields = [one["name"] for one in fields if not one["derived"]]
+
+    def _notes_attempts(self) -> bool:
+        return any(entry.has_any_id for entry in self._record.entries)
+
+    def _feeds_job(self, found: Finished) -> dict[str, Any]:
+        self._choose_fields()
         options = [f"--field={text}" for text in self._field_options(found)]
         options += [f"--{name}={self._job[name]}" for name in ("ids", "ended") if self._job[name]]
         with tempfile.TemporaryDirectory() as folder:
             options += ["--own-files", f"--describe-in={folder}", *self._job["for_the_feed"]]
             job = decoded(json.loads(run_program(self._directory, "feed", *options)))
             read_sources(job)  # a mistake in them is then reported once
-        return job | {"writers": Writers()}
+        return job | {"writers": Writers(), "has_any_ids": self._notes_attempts()}
 
     def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
         """Returns why each that failed did."""
@@ -329,26 +383,14 @@ class _Import:
         count = min(self._job["jobs"] or usual_workers(job["fields"].values()), len(runs))
         load_readers(first.files(within))
         errors: dict[int, BaseException] = {}
-        batches = collections.deque([list(runs)])
+
+        def send(workers: Workers, ids: list[int]) -> None:
+            arguments = {run: (runs[run], within) for run in ids}
+            errors.update(self._attempt(workers, send_files, arguments, bar))
+
         with _progress("importing", len(runs)) as bar:
-            while batches:
-                ids = batches.popleft()
-                with Workers(job, min(count, len(ids)), max(ids) + 1) as workers:
-                    try:
-                        errors |= self._attempt(
-                            workers, send_files, {run: (runs[run], within) for run in ids}, bar
-                        )
-                    except BrokenExecutor:  # a library may crash on a damaged file
-                        suspects = workers.in_hand()
-                        if not suspects:
-                            raise QuorraError("a worker was killed. Repeat the command.") from None
-                        if len(ids) == 1:
-                            errors[ids[0]] = BadInput("its reader crashed, or ran out of memory.")
-                        else:
-                            rest = [run for run in ids if run not in suspects]
-                            batches += [[run] for run in suspects] + [rest] * bool(rest)
-        counted = self._counted()
-        return {run: error for run, error in sorted(errors.items()) if run not in counted}
+            crashes = despite_crashes(job, count, list(runs), send)
+        return errors | crashes
 
     def _attempt(
         self, executor: Executor, call: Callable[..., None], arguments: dict[int, Any], bar: Any
@@ -420,7 +462,8 @@ class _ImportOfKept(_Import):
     def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
         study, centres = self._api().json("/v1/study"), self._kept.centres()
         count = self._job["jobs"] or usual_workers(study["fields"])
-        arguments = {run: (one, self._directory, centres) for run, one in runs.items()}
+        rest = self._directory, centres, self._notes_attempts()
+        arguments = {run: (one, *rest) for run, one in runs.items()}
         with _progress("importing", len(runs)) as bar, ThreadPoolExecutor(count) as threads:
             return self._attempt(threads, self._kept.send, arguments, bar)
 
