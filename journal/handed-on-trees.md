@@ -32,7 +32,7 @@ What a run writes there takes its dead end's place before the collection. Dead e
 
 **A client of NFS remembers names.** It believes what it has seen in a folder until it notices that the folder's times have changed, which may take a minute. A node that ran the last attempt might then open that run's template.
 So the launcher touches each folder on the way to one that has changed. The node must look up the top's new name, and from there it finds a change at each level. That costs a change for each level, and is not done on Lustre, GPFS, Ceph or FUSE. On FUSE, trees are handed on only under the local scheduler.
-This follows from how Linux's client works, and [a trial on a real NFS](../docs/evidence/swarm.md#on-a-real-nfs) bore it out.
+This follows from how Linux's client works, and [a trial on a real NFS](../docs/evidence/swarm.md#on-a-real-nfs) bore it out. It fails if the launcher's own machine has [a second cache of an NFSv4 export](bugs/a-second-mount-keeps-the-last-runs-files.md), so no tree is handed on there.
 
 **Far folders have a short name.** A work directory's path had the project's twice: 67 characters became 159, and Fortran solvers failed. Folders above the project are now called `_`, from the top down, until the path is at most 40 characters longer than by hand. Each true name is a link to its `_`.
 To cut the tree off above the project was rejected, since `../../..` would then lead into the launcher's own folder. A script may take a setting from the name of a folder above, so a name that it spells stays, and so do the nearest two if it asks where it is.

@@ -39,5 +39,5 @@ Its run is spared a second time, and a file that has the run's number in its nam
 
 ## Limits
 
-Once a kind of file has appeared during the first job, later files of that kind and edits of them are taken for the runs' own. So is a numbered file of a new kind that is added beside modules or outputs while the launcher runs.
+Once a kind of file has appeared during the first job, later files of that kind are taken for the runs' own, and so are edits, unless [the first counted run left that kind alone](bugs/an-edit-of-a-file-that-came-during-the-first-job.md). So is a numbered file of a new kind that is added beside modules or outputs while the launcher runs.
 A run that rewrites a recorded file stops the study, since another run may be reading it.

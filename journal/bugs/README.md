@@ -56,6 +56,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra_abandon` in a signal handler crashed a solver in C](abandon-in-signal-handler-crashes-c.md)
 - [`restore --gathered` took the original's data through links](gathered-copy-takes-linked-data.md)
 - [`reweight` and `extend` edited by rules of their own](reweight-and-extend-edit-by-other-rules.md)
+- [`tar` was given a link by a computed path](tar-is-given-a-link-by-a-computed-path.md)
 - [A 95% confidence interval missed every time](default-design-breaks-confidence-intervals.md)
 - [A 95% interval of a return level held in 52% of cells](weighted-intervals-are-too-narrow.md)
 - [A `--data-dir` that was not UTF-8 was altered](data-dir-that-is-not-utf-8.md)
@@ -293,6 +294,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A search of the work directory finds the script's neighbours](a-search-finds-the-scripts-neighbours.md)
 - [A search path leads to the originals](a-search-path-leads-to-the-originals.md)
 - [A second `quorra run` on another host made healthy runs fail](second-quorra-run-fails-healthy-runs.md)
+- [A second mount of NFS kept the last run's files](a-second-mount-keeps-the-last-runs-files.md)
 - [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
@@ -404,6 +406,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
 - [An edit of `server.etcd` stopped a running study, or elected two leaders](edit-of-etcd-elects-two-leaders.md)
+- [An edit of a file that came to a package during the first job mixed two models](an-edit-of-a-file-that-came-during-the-first-job.md)
 - [An edit of a file that no script names mixes two models](an-edit-that-no-script-names-mixes-two-models.md)
 - [An edit of a package that is used in place mixes two models](an-edit-of-a-package-mixes-two-models.md)
 - [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
@@ -434,6 +437,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An extension that was not declared broke the stated error](undeclared-extension-breaks-stated-error.md)
 - [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
 - [An idle dataset brought back a study that was being deleted](an-idle-dataset-brings-back-a-deleted-study.md)
+- [An import counted a file again that was saved under another name](an-import-counts-a-file-that-was-saved-again.md)
+- [An import took a solver's run for its file](an-import-takes-a-solvers-run-for-its-file.md)
 - [An inherited access list showed the secret](inherited-access-lists-are-kept.md)
 - [An input is left out, and nothing notices](input-is-left-out-unnoticed.md)
 - [An input that was never used got 44% of the variance](default-design-gives-unused-input-share.md)
@@ -687,6 +692,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Two read errors that passed made a rank drop a sound log](two-read-errors-drop-a-sound-log.md)
 - [Two restores of one backup shared their terms](two-restores-of-one-backup-share-their-terms.md)
 - [Two stops at one step fail a run](two-stops-at-one-step-fail-a-run.md)
+- [Two uses of files that leave no sign](two-uses-of-files-that-leave-no-sign.md)
 - [Undecoded unsigned bytes were sent as signed](unsigned-bytes-were-sent-as-signed.md)
 - [Under a default access list, others can write where results are set aside](replaced-results-are-open-to-others.md)
 - [Unread units were compared as one word](unread-units-were-compared-as-one-word.md)

@@ -11,4 +11,4 @@ A write to one would not reach the other, so `finish` compares the two, and the 
 
 **Test.** `test_a_listed_folder_outside_the_project_is_no_link_to_pass_over` and the next, in `tests/system/test_ordinary_files.py`.
 
-**Limit.** A script that computes one of the two names can still give `tar` the link, and so can one whose folder has places that are not copied. The link is absolute, so an archive that the job unpacks still leads to the files.
+**Limit.** A script that [computes the last name](tar-is-given-a-link-by-a-computed-path.md) can still give `tar` the link, and so can one whose folder has places that are not copied. The link is absolute, so an archive that the job unpacks still leads to the files.

@@ -231,14 +231,15 @@ def test_a_computed_second_name_gives_tar_a_link(
     assert sent(cluster) == [found]
 
 
-def test_an_edit_of_a_file_that_came_to_a_package_in_the_first_job_is_taken_for_the_runs(
+def test_a_kind_of_file_that_a_package_writes_in_every_run_is_not_compared(
     make_cluster: MakeCluster,
 ) -> None:
-    code = "FILE = HERE / (LAW + '.' + 'NPY'.lower())\nFILE.exists() or FILE.write_text('1')"
-    lines = "import flood\nsend(flood.FILE.read_text())"
+    code = "(HERE / f'peak-{RUN}.csv').write_text('1')\n"
+    code += "K = max(float(one.read_text()) for one in HERE.glob('*.csv'))"
+    lines = "import flood\nsend(flood.K)"
     cluster, package = study_with_package(make_cluster, "launcher", code, lines, count=1)
     cluster.run()
-    (package / "manning.npy").write_text("22")
+    (package / "weir.csv").write_text("22")
     assert extend(cluster, 2).returncode == 0
     assert sent(cluster) == [1, 22]
 

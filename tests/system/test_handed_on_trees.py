@@ -1,5 +1,6 @@
 """Nothing that one attempt leaves in its tree reaches the run to which that is handed on."""
 
+import os
 import subprocess
 import sys
 from typing import Any
@@ -74,6 +75,32 @@ def test_no_habit_of_a_solver_reaches_the_next_run(make_cluster: MakeCluster) ->
     cluster.run()
     assert_all_saw_the_same(cluster, len(HABITS) + 3)
     assert copies_made(cluster) < len(HABITS)
+
+
+# As Linux has it. The study's own disk stands in for an export.
+VOLUMES = """\
+NV SERVER   PORT DEV          FSID                              FSC
+v4 7f000001  801 {device:12} 34931f044c2a439b:954c5d830fa4be8c no
+v4 7f000001  801 0:9999       {other:33} no
+"""
+
+
+@pytest.mark.parametrize("other, is_twice", [("34931f044c2a439b:954c5d830fa4be8c", 1), ("7:0", 0)])
+def test_nothing_is_handed_on_where_an_export_of_nfs_has_two_caches(
+    make_cluster: MakeCluster, other: str, is_twice: int
+) -> None:
+    if subprocess.run(["unshare", "--mount", "true"]).returncode:
+        pytest.skip("needs a mount namespace")
+    cluster = study_with(make_cluster, "send(len(wrong))", count=6)
+    (fs := cluster.home.parent / "fs/nfsfs").mkdir(parents=True)
+    device = f"{os.major(fs.stat().st_dev)}:{os.minor(fs.stat().st_dev)}"
+    (fs / "volumes").write_text(VOLUMES.format(device=device, other=other))
+    disguise = 'mount --bind "$0" /proc/fs && exec "$@"'
+    apart = ["unshare", "--mount", "sh", "-c", disguise, str(fs.parent)]
+    command = [*apart, *cluster.command("run", cluster.study_file)]
+    subprocess.run(command, env=cluster.environment, check=True, timeout=2 * TIMEOUT_S)
+    assert_all_saw_the_same(cluster, 6)
+    assert (copies_made(cluster) == 6) == is_twice
 
 
 # It leaves the job's session, and has none of its variables. It writes as long as it can.

@@ -86,6 +86,9 @@ COUNTS = "send(run + len(os.popen({line}).readlines()) - 1)"
         ("templates", "'find ../rain -type f'"),
         ("links", "'tar cf - rain | tar tf - | grep dat; test -d ../rain'"),
         ("templates", "'tar cf - ../rain | tar tf - | grep dat'"),
+        ("links", "'kind=rain; tar cf - ../$kind | tar tf - | grep dat'"),
+        ("templates", "'kind=rain; tar cf - ../$kind | tar tf - | grep dat'"),
+        ("links", "'echo 1 >rain/1.dat; ls -d .. >&2; tar cf - rain | tar tf - | grep dat'"),
     ],
 )
 def test_a_listed_folder_outside_the_project_is_no_link_to_pass_over(

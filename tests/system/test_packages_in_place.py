@@ -404,6 +404,40 @@ def test_no_run_counts_without_a_new_kind_of_file_that_came_during_the_first_job
     assert saved(cluster).depth_values[:, 0, 0].values.tolist() == [22, 22]
 
 
+@each_finder
+def test_and_a_later_edit_of_that_file_is_refused(make_cluster: MakeCluster, finder: str) -> None:
+    code = "FILE = HERE / (LAW + '.' + 'NPY'.lower())\nFILE.exists() or FILE.write_text('1')"
+    lines = "import flood\nsend(flood.FILE.read_text())"
+    cluster, package = study_with_package(make_cluster, finder, code, lines, count=1)
+    cluster.run()
+    (package / "manning.npy").write_text("22")
+    assert "manning.npy was changed" in extend(cluster, 2).stderr
+    assert "2 of 2 runs counted" in extend(cluster, 2, "--same-model").stdout
+    (package / "manning.npy").write_text("333")
+    assert "manning.npy was changed" in extend(cluster, 3).stderr
+
+
+WRITES_IN_ITS_FIRST_JOB = """
+saves = pathlib.Path(os.environ["QUORRA_RESTART_DIR"])
+if not (saves / "state").exists():
+    import flood
+    (saves / "state").write_text("1")
+    sys.exit(85)
+send(1)
+"""
+
+
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_but_not_of_one_that_every_run_writes(
+    make_cluster: MakeCluster, is_continued: bool
+) -> None:
+    code = "(HERE / (LAW + '.' + 'CSV'.lower())).write_text(RUN)"
+    lines = WRITES_IN_ITS_FIRST_JOB if is_continued else "import flood\nsend(1)"
+    runs = {"concurrency": 1, "overlap": False} | {"continue_codes": [85] * is_continued}
+    cluster, _ = study_with_package(make_cluster, "launcher", code, lines, count=3, **runs)
+    assert "3 of 3 runs counted" in cluster.run().stdout
+
+
 def test_results_that_have_their_runs_number_cost_no_attempt(make_cluster: MakeCluster) -> None:
     code = "(HERE / 'out' / RUN).mkdir(parents=True); (HERE / f'peak-00{RUN}.csv').touch()"
     cluster, _ = study_with_package(make_cluster, "launcher", code, "import flood\nsend(1)")

@@ -252,6 +252,14 @@ uint32_t last_job_before(const fs::path& work_dir) {
   return attempt;
 }
 
+int64_t beginning_of_run(const fs::path& work_dir) {
+  const auto start = read_note<JobStart>(work_dir, kStartNote);
+  if (start && !start->is_first)
+    return beginning_of_run(work_dir.parent_path() / std::to_string(last_job_before(work_dir)));
+  const auto note = study::FileState::of(note_of_job(work_dir, kStartNote));
+  return note ? note->written_ns : 0;
+}
+
 std::optional<JobEnd> end_of_job(const fs::path& work_dir) {
   if (auto noted = read_note<JobEnd>(work_dir, kEndNote)) return noted;
   const auto start = read_note<JobStart>(work_dir, kStartNote);

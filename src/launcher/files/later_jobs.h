@@ -21,6 +21,10 @@ struct JobEnd {
 // The last of the run's attempts before this one whose job started; or 0.
 uint32_t last_job_before(const std::filesystem::path& work_dir);
 
+// When the first of the jobs that this one continues was prepared, by the file system's clock; or
+// 0.
+int64_t beginning_of_run(const std::filesystem::path& work_dir);
+
 // For a job that has ended. The first call must come while it still has its unchanged inputs.
 // Nothing if that is not known, as of a job that an older release started.
 std::optional<JobEnd> end_of_job(const std::filesystem::path& work_dir);

@@ -180,10 +180,10 @@ std::vector<study::SharedInput> ModelFiles::packages() {
   return std::move(verdict.watched);
 }
 
-void ModelFiles::after_a_counted_job() try {
+void ModelFiles::after_a_counted_job(int64_t run_began_ns) try {
   if (!check_ || !guard_.is_learning()) return;
   if (!inputs_) inputs_ = look();
-  guard_.check(uncopied_, true, true);
+  guard_.check(uncopied_, true, run_began_ns);
 } catch (const std::runtime_error& error) {
   spdlog::debug("cannot look at the runs' packages: {}", error.what());
 }

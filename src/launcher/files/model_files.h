@@ -33,7 +33,7 @@ class ModelFiles {
   // The modules and data that runs use where they lie. Throws UserError if they have changed.
   std::vector<study::SharedInput> packages();
   // Takes note of what the runs have written in those packages. It throws nothing.
-  void after_a_counted_job();
+  void after_a_counted_job(int64_t run_began_ns);
   void after_the_last_job();
 
   // Call it before an attempt's files are copied. It may throw, and returns a name for the model

@@ -53,7 +53,7 @@ void PackageGuard::read_record() {
 
 // Several launchers may write the record at once. Each adds again whatever it finds missing.
 PackageGuard::Verdict PackageGuard::check(const Found& found, bool has_counted_runs,
-                                          bool ends_learning) {
+                                          std::optional<int64_t> counted_run_began_ns) {
   read_record();
   if (record_.since_ns == 0) record_ = study::CodeRecord::begin(study_dir_);
   const study::CodeRecord before = record_;
@@ -88,9 +88,11 @@ PackageGuard::Verdict PackageGuard::check(const Found& found, bool has_counted_r
         take(folder, true);
     }
     check_data(top, data);
+    if (counted_run_began_ns && record_.is_learning)
+      hold_what_was_left_alone(top, data, *counted_run_began_ns);
   }
   has_looked_ = true;
-  if (ends_learning) record_.is_learning = false;
+  if (counted_run_began_ns) record_.is_learning = false;
   if (record_ != before) record_.write(study_dir_);
   return std::move(verdict_);
 }
@@ -279,6 +281,21 @@ void PackageGuard::check_data(const fs::path& top, const Listing& data) {
   for (const study::CodeRecord::File& file : record_.files) {
     if (file.package == top.native() && !data.contains(file.path) && !is_there(file.path))
       object(file.path, "removed");
+  }
+}
+
+// A whole run has gone by without a write of that kind, so these files are the user's, or tables
+// that are computed once. Later runs may read either.
+void PackageGuard::hold_what_was_left_alone(const fs::path& top, const Listing& data,
+                                            int64_t since_ns) {
+  std::set<std::string> written = {""};
+  for (const auto& [path, state] : data) {
+    if (record_.is_output(path) && study::time_of_change(path).value_or(since_ns) >= since_ns)
+      written.insert(record_.kind_of_output(path));
+  }
+  for (const auto& [path, state] : data) {
+    if (written.contains(record_.kind_of_output(path))) continue;
+    if (const uint64_t digest = digest_in(top, path, state)) record_.add({path, digest, top});
   }
 }
 

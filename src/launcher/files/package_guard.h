@@ -29,9 +29,10 @@ class PackageGuard {
     std::string objection;                    // to starting a run, with the remedy; or nothing
     std::vector<study::SharedInput> watched;  // a run counts only if these stay as they are
   };
-  // Compares the files with the record, and adds what that lacks. `ends_learning`: a job whose run
-  // counted has ended, so the runs have made every kind of file that they make.
-  Verdict check(const Found& found, bool has_counted_runs, bool ends_learning = false);
+  // Compares the files with the record, and adds what that lacks. `counted_run_began_ns` says that
+  // a job whose run counted has ended, so the runs have made every kind of file that they make.
+  Verdict check(const Found& found, bool has_counted_runs,
+                std::optional<int64_t> counted_run_began_ns = std::nullopt);
 
   // These three are as of the last check or read_record().
   bool is_learning() const { return record_.is_learning; }
@@ -61,6 +62,8 @@ class PackageGuard {
                      study::FileState state) const;
   void record_data(const std::filesystem::path& top, const Package& package, const Listing& data);
   void check_data(const std::filesystem::path& top, const Listing& data);
+  void hold_what_was_left_alone(const std::filesystem::path& top, const Listing& data,
+                                int64_t since_ns);
   void object(const std::string& file, const char* change);
 
   struct Module {

@@ -82,9 +82,14 @@ class Maker {
         continue;
       const std::string spot = plan_.spot_of(path);
       place(path, spot, node);
-      if (plan_.moved().contains(path) &&
-          plan_.spot_of(fs::path(path).parent_path()) == fs::path(path).parent_path())
+      if (!plan_.moved().contains(path) ||
+          plan_.spot_of(fs::path(path).parent_path()) != fs::path(path).parent_path())
+        continue;
+      if (plan_.is_untried_second_name(path)) {
+        place_dead_end(path, path, {.mode = node.mode, .text = path});
+      } else {
         place(path, path, {.fate = Fate::kLink, .is_second_name = true, .text = path});
+      }
     }
     lead_back_from_opened_places();
     watch_folders();

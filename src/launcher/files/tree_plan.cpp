@@ -525,6 +525,7 @@ void TreePlan::put_under_name(const fs::path& real, const std::string& name, boo
   const auto is_its_dead_end = [&](const auto& one) {
     return one.second.fate == Fate::kDeadEnd && is_within(one.first, real);
   };
+  twin |= moved_.contains(real) && hints_.make_an_archive() && !is_untried_second_name(real);
   if (twin && named_.contains(real) && std::ranges::none_of(nodes_, is_its_dead_end))
     twins_[real] = place;
   const Fate fate = named_.contains(real) ? Fate::kLink : Fate::kShared;

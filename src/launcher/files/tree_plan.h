@@ -108,6 +108,11 @@ class TreePlan {
   const std::map<std::string, std::string>& moved() const { return moved_; }
   // The real path of each, and its place in the work directory.
   const std::map<std::string, std::string>& twins() const { return twins_; }
+  // Of a path that has been moved. `tar` would take a link there for a link, so if the scripts make
+  // archives, it is a dead end until a run has tried it, and then a twin.
+  bool is_untried_second_name(const std::string& real) const {
+    return hints_.make_an_archive() && !memory_.missed.contains(real);
+  }
   // Where the tree has it, as an absolute path.
   std::string spot_of(const std::string& path) const;
   // The same, as if nothing had stayed that has a name in the work directory.

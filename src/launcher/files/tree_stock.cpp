@@ -14,6 +14,7 @@
 #include "launcher/files/collector.h"
 #include "launcher/files/input_files.h"
 #include "launcher/files/job_tools.h"
+#include "launcher/files/nfs_caches.h"
 #include "launcher/files/occupants.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -260,7 +261,7 @@ void TreeStock::take_out(const fs::path& top, const fs::path& inner, const fs::p
   // Nothing makes the other clients of a FUSE file system forget the names that they have seen.
   struct statfs disk {};
   const bool is_safe =
-      !may_be_written && ::statfs(reach(top).c_str(), &disk) == 0 &&
+      !may_be_written && ::statfs(reach(top).c_str(), &disk) == 0 && !has_a_second_cache(top) &&
       !(has_other_machines_ && (disk.f_type == FUSE_SUPER_MAGIC || may_have_leftovers(top)));
   const auto holds_home = [&](const std::string& spot) { return is_within(home, spot); };
   if (!is_safe || home.size() <= 1 || !is_real_folder(inner) ||

@@ -509,14 +509,19 @@ bool WorkDirs::may_continue(JobId id) try {
 
 void WorkDirs::release(JobId id, bool counted) {
   prepared_.erase(work_dir(id));
+  int64_t began_ns = 0;
   try {
+    if (counted && files_.is_learning()) {
+      const auto note = study::FileState::of(tree_of(id) / kLikenesses);
+      began_ns = restarts_ ? beginning_of_run(work_dir(id)) : note ? note->written_ns : 0;
+    }
     if (counted && restarts_) restarts_->close(id.run, study_.runs.remove_work_dirs);
     if (!counted && restarts_) end_of_job(work_dir(id));
   } catch (const std::runtime_error& error) {
     spdlog::warn("run {}: its restart folder or its inputs stay: {}", id.run, error.what());
     if (!counted) return;
   }
-  if (counted) files_.after_a_counted_job();
+  if (counted) files_.after_a_counted_job(began_ns);
   counted ? collector_.collect(id, is_large(id)) : collector_.forget(id);
 }
 

@@ -251,13 +251,14 @@ bool CodeRecord::holds_only_data(const fs::path& folder) const {
   return std::ranges::none_of(outputs, is_here) && std::ranges::any_of(files, is_here, &File::path);
 }
 
-bool CodeRecord::is_output(const fs::path& file) const {
+std::string CodeRecord::kind_of_output(const fs::path& file) const {
   const auto has = [&](const std::string& kind) { return std::ranges::count(outputs, kind) > 0; };
-  if (outputs.empty() || find(file)) return false;
+  if (outputs.empty() || find(file)) return "";
   for (fs::path up = file.parent_path(); up.has_relative_path(); up = up.parent_path()) {
-    if (has(series_of(up) + '/')) return true;
+    if (has(series_of(up) + '/')) return series_of(up) + '/';
   }
-  return has(wildcard_for(file)) || has(series_of(file));
+  if (has(wildcard_for(file))) return wildcard_for(file);
+  return has(series_of(file)) ? series_of(file) : "";
 }
 
 void CodeRecord::learn_output(const fs::path& file, const fs::path& package) {

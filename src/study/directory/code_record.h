@@ -47,7 +47,9 @@ struct CodeRecord {
   bool has_data_like(const std::filesystem::path& file) const;
   // Whether it has recorded data, no module and no kind of output. Then any new file may be read.
   bool holds_only_data(const std::filesystem::path& folder) const;
-  bool is_output(const std::filesystem::path& file) const;
+  // One of `outputs`; or empty, if it is no output.
+  std::string kind_of_output(const std::filesystem::path& file) const;
+  bool is_output(const std::filesystem::path& file) const { return !kind_of_output(file).empty(); }
   // From now on files like it are outputs: those in the first folder on its way that has no
   // recorded file; or else those with its suffix, if no data has that; or else its series.
   void learn_output(const std::filesystem::path& file, const std::filesystem::path& package);
