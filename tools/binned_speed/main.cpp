@@ -203,10 +203,16 @@ class Trial {
   }
 
   void count() {
-    for (uint32_t strip = 0; strip < strips_.size(); ++strip)
+    for (uint32_t strip = 0; strip < strips_.size(); ++strip) {
+      // A rank checks a strip's bytes just before it counts them, which brings them into the cache.
+      for (const History::WetRun& run : strips_[strip].wet) {
+        for (const ByteView codes : run.codes) checksum(codes);
+      }
+      for (const Bytes& summary : strips_[strip].summaries) checksum(summary);
       counting_.time(strip, [&] {
         summaries_->count(history(strip), StepSet().set(), strips_[strip].summaries);
       });
+    }
     for (Held& held : strips_) {
       held.wet.clear();
       for (Bytes& summary : held.summaries) summary.reserve(summary.size() + kReadSlack);
