@@ -20,10 +20,10 @@ using Ints = hn::Vec<decltype(kInts)>;
 using Codes = Pairs;
 constexpr size_t kVectors = 2 * kPairVectors;
 
-HWY_INLINE Codes load_codes(const void* from) {
+HWY_INLINE Codes load_codes(const int32_t* from) {
   Codes codes;
   for (size_t v = 0; v < kVectors; ++v)
-    hwy::CopyBytes<sizeof(Words)>(static_cast<const std::byte*>(from) + v * sizeof(Words), &codes[v]);
+    codes[v] = hn::BitCast(kWords, hn::LoadU(kInts, from + v * kLanes));
   return codes;
 }
 
@@ -118,7 +118,7 @@ HWY_INLINE uint8_t* put_block(const Codes& codes, const int32_t* before, uint8_t
 
 // Takes `codes` from those of the step before to the block's, and `in` past it. Returns false if
 // no block begins at `in` and lies before `end`.
-[[nodiscard]] HWY_INLINE bool get_block(const uint8_t*& in, const uint8_t* end, Codes& codes) {
+[[nodiscard]] HWY_INLINE bool get_block(const uint8_t*& in, const uint8_t* end, int32_t* codes) {
   const uint8_t* const block = in;
   const BlockShape& shape = kBlockShapes[*block];
   const auto base = [&]() HWY_ATTR {
@@ -130,15 +130,18 @@ HWY_INLINE uint8_t* put_block(const Codes& codes, const int32_t* before, uint8_t
   }
   in += shape.bytes;
   if (shape.kind == BlockShape::kOffsetsOfChanges) [[likely]] {
-    const Codes offsets = unpack(block + shape.offsets_start, shape.width);
-    for (size_t v = 0; v < kVectors; ++v) codes[v] += offsets[v] + base();
+    Codes sums = unpack(block + shape.offsets_start, shape.width);
+    const Codes before = load_codes(codes);
+    for (size_t v = 0; v < kVectors; ++v) sums[v] += before[v] + base();
+    store_codes(sums, codes);
   } else if (shape.kind == BlockShape::kOffsets) {
-    codes = unpack(block + shape.offsets_start, shape.width);
-    for (Words& some : codes) some = hn::IfThenElseZero(some != hn::Zero(kWords), some + base());
+    Codes sums = unpack(block + shape.offsets_start, shape.width);
+    for (Words& some : sums) some = hn::IfThenElseZero(some != hn::Zero(kWords), some + base());
+    store_codes(sums, codes);
   } else if (shape.kind == BlockShape::kDry) {
-    codes = dry_codes();
+    store_codes(dry_codes(), codes);
   } else if (shape.kind == BlockShape::kWholeCodes) {
-    codes = load_codes(block + 1);
+    std::memcpy(codes, block + 1, kLargestBlock - 1);
   } else {
     return false;
   }

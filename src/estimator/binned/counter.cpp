@@ -116,9 +116,7 @@ class BlockCounter final : public Counter {
     if (old_bytes_.empty()) return {};
     const auto* in = reinterpret_cast<const uint8_t*>(old_bytes_.data());
     const uint8_t* const end = in + old_bytes_.size();
-    Codes low = dry_codes(), length = low;
-    bool fits = get_block(in, end, low) && get_block(in, end, length);
-    store_codes(low, old_.low.data()), store_codes(length, old_.length.data());
+    bool fits = get_block(in, end, old_.low.data()) && get_block(in, end, old_.length.data());
     for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
       const Code own = old_.length[lane];
       fits &= (own >= 0) & (own <= kLongestWindow) & (old_.low[lane] + own - 1 <= INT32_MAX);
@@ -151,32 +149,31 @@ class BlockCounter final : public Counter {
     return reader.rest();
   }
 
-  // Consecutive increments go to different cells, so none waits for the one before. They take all
-  // of the processor's stores and little else, so the next codes are decoded between them.
+  // Consecutive increments go to different cells, so none waits for the one before.
   HWY_NOINLINE void increment() {
-    const Codes low = load_codes(&windows_.low), length = load_codes(&windows_.length);
-    const Codes start = load_codes(&start_);
+    const Codes low = load_codes(windows_.low.data()), length = load_codes(windows_.length.data());
+    const Codes start = load_codes(start_.data());
+    Count* const counts = counts_;
     const ByLane<int32_t>* const rows = new_codes().rows;
-    const std::span<const uint32_t> wet = new_codes().wet;
-    constexpr size_t kAhead = 2, kRing = 4;
-    alignas(kCacheLine) uint32_t ring[kRing][kBlockCells];
-    const auto find_places = [=, places = &ring[0]](size_t i) HWY_ATTR __attribute__((always_inline)) {
-      if (i >= wet.size()) return;
-      const Codes codes = load_codes(&rows[wet[i]]);
-      for (size_t v = 0; v < kVectors; ++v) {
-        const Words bin = codes[v] - low[v];
-        const auto inside = hn::And(bin < length[v], codes[v] != hn::Zero(kWords));
-        hn::Store(hn::IfThenElse(inside, bin + start[v], hn::Iota(kWords, v * kLanes)), kWords,
-                  places[i % kRing] + v * kLanes);
+    constexpr size_t kBatch = 16;
+    alignas(kCacheLine) uint32_t places[kBatch][kBlockCells];
+    for (std::span<const uint32_t> rest = new_codes().wet; !rest.empty();) {
+      const size_t batch = std::min(rest.size(), kBatch);
+      for (size_t i = 0; i < batch; ++i) {
+        const Codes codes = load_codes(rows[rest[i]].data());
+        for (size_t v = 0; v < kVectors; ++v) {
+          const Words bin = codes[v] - low[v];
+          const auto inside = hn::And(bin < length[v], codes[v] != hn::Zero(kWords));
+          hn::Store(hn::IfThenElse(inside, bin + start[v], hn::Iota(kWords, v * kLanes)), kWords,
+                    places[i] + v * kLanes);
+        }
       }
-    };
-    for (size_t i = 0; i < kAhead; ++i) find_places(i);
-    rows_.move_on([=, counts = counts_, places = &ring[0]](size_t i) HWY_ATTR __attribute__((always_inline)) {
-      if (i >= wet.size()) return;
-      find_places(i + kAhead);
+      for (size_t i = 0; i < batch; ++i) {
 #pragma GCC unroll 32
-      for (const uint32_t place : places[i % kRing]) ++counts[place];
-    });
+        for (const uint32_t place : places[i]) ++counts[place];
+      }
+      rest = rest.subspan(batch);
+    }
   }
 
   Rows rows_;

@@ -18,7 +18,7 @@ class Counter {
 
   // These are about the block and step that are being visited, and their results last as long.
   virtual const NewCodes& new_codes() const = 0;
-  // Only one of these two may be called, and new_codes() may not be used after it. This appends to a summary's `histograms`.
+  // Only one of these two may be called. This appends to a summary's `histograms`.
   virtual void write(Bytes& out) = 0;
   virtual const ByLane<WetCounts>& read() = 0;
 };

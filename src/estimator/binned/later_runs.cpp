@@ -19,10 +19,8 @@ StripCodes StripFormat::codes(const History& history, size_t run, uint32_t step,
 void refuse_blocks(size_t run) { throw CorruptBatch(run, "a strip's blocks do not fit it"); }
 
 LaterRuns::LaterRuns(const History& history, StepSet steps, const StripFormat& format)
-    : runs(history.wet.size()), pitch(runs + kRunsAhead) {
-  static constexpr std::array<uint8_t, kStripBlocks + kReadSlack> kDryBlocks{};
+    : runs(history.wet.size()), cursors(runs) {
   const uint32_t end_step = std::bit_width(steps.to_ulong());
-  cursors.assign(end_step * pitch, {kDryBlocks.data(), &kDryBlocks[kStripBlocks]});
   ByStep<size_t> kept_cells{};
   for (uint32_t step = 0; step < end_step && runs > 0; ++step)
     kept_cells[step] = format.kept_in(history.strip, step).size();
@@ -37,7 +35,7 @@ LaterRuns::LaterRuns(const History& history, StepSet steps, const StripFormat& f
       const StripCodes codes = format.codes(history, run, step, kept_cells[step]);
       is_built_on = codes.has_changes;
       const auto* const blocks = reinterpret_cast<const uint8_t*>(codes.blocks.data());
-      cursors_at(step)[run] = {blocks, blocks + codes.blocks.size()};
+      cursors[run][step] = {blocks, blocks + codes.blocks.size()};
       for (size_t i = 0; steps[step] && i < codes.escape_count(); ++i)
         escapes[step].push_back({codes.escape(i), run});
     }
@@ -49,8 +47,8 @@ LaterRuns::LaterRuns(const History& history, StepSet steps, const StripFormat& f
 void LaterRuns::skip(uint32_t blocks) {
   for (size_t run = 0; run < runs; ++run) {
     for (uint32_t block = 0; block < blocks; ++block) {
-      for (size_t at = run; at < cursors.size(); at += pitch) {
-        Cursor& cursor = cursors[at];
+      for (Cursor& cursor : cursors[run]) {
+        if (!cursor.at) continue;
         const size_t size = kBlockShapes[*cursor.at].bytes;
         if (size - 1 >= static_cast<size_t>(cursor.end - cursor.at)) refuse_blocks(run);
         cursor.at += size;

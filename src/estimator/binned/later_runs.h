@@ -38,13 +38,8 @@ struct LaterRuns {
   // Leaves every cursor so many blocks on.
   void skip(uint32_t blocks);
 
-  // For each run, and then kRunsAhead more. Where a run is dry, or is not needed, they lead through
-  // blocks that are all dry.
-  Cursor* cursors_at(uint32_t step) { return &cursors[step * pitch]; }
-
-  static constexpr size_t kRunsAhead = 6;
-  size_t runs, pitch;
-  std::vector<Cursor> cursors;              // [step][run], up to the last step that is needed
+  size_t runs;
+  std::vector<ByStep<Cursor>> cursors;      // for each run; null where it is dry, or is not needed
   ByStep<std::vector<RunsEscape>> escapes;  // by block, and then by run
 };
 

@@ -1,4 +1,4 @@
-// Decodes one block of every later run at a time, along the chain.
+// Decodes a few blocks of every later run at a time, along the chain.
 #if defined(QUORRA_BINNED_ROWS_INL_H_) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_BINNED_ROWS_INL_H_
 #undef QUORRA_BINNED_ROWS_INL_H_
@@ -68,75 +68,77 @@ class Rows {
  public:
   Rows(const History& history, StepSet steps, const StripFormat& format)
       : later_(history, steps, format),
-        steps_(steps.to_ulong()),
-        rows_(memory_.room_for(later_.runs)),
+        steps_(steps),
+        pitch_(later_.runs | 1),
+        rows_(memory_.room_for(kBlocksAtOnce * pitch_)),
         wet_(later_.runs) {}
 
   const NewCodes& codes() const { return codes_; }
 
   // As Counter::for_each().
   void for_each(BlockSet blocks, auto visit) {
-    blocks_left_ = blocks.to_ulong();
-    for (move_on([](size_t) {}); has_block_;) {
-      const Place visited = place_;
-      find_escapes(visited.block, visited.step);
-      visit(visited.block, visited.step);
-      if (has_block_ && place_ == visited) move_on([](size_t) {});
+    uint32_t end = 0;
+    for (uint64_t left = blocks.to_ulong(); left != 0; left = left >> end << end) {
+      const uint32_t first = std::countr_zero(left);
+      if (first > end) later_.skip(first - end);
+      end = first + std::bit_width(left >> first & ((1u << kBlocksAtOnce) - 1));
+      for (uint32_t step = 0, next_step = 0; step < kChainSteps; ++step) {
+        if (!steps_[step]) continue;
+        decode(end - first, std::exchange(next_step, step + 1), step + 1);
+        for (uint32_t block = first; block < end; ++block) {
+          if (!blocks[block]) continue;
+          survey(rows_ + (block - first) * pitch_);
+          find_escapes(block, step);
+          visit(block, step);
+        }
+      }
     }
-  }
-
-  // Replaces codes() with those that are to be visited next, if any are. It calls beside(run) for
-  // each run in turn, which may use the old rows of that run and of later ones, and likewise the
-  // entries of `wet`. So a caller's work that waits for memory is done while this computes.
-  HWY_INLINE void move_on(auto beside) {
-    const uint32_t later_steps = has_block_ ? steps_ & ~1u << place_.step : 0;
-    const uint32_t first_step = later_steps ? place_.step + 1 : 0;
-    if (!later_steps && !begin_next_block()) {
-      for (size_t run = 0; run < later_.runs; ++run) beside(run);
-      return;
-    }
-    place_.step = std::countr_zero(later_steps ? later_steps : steps_);
-    if (first_step == place_.step) return decode<false>(first_step, beside);
-    decode<true>(first_step, beside);
   }
 
  private:
-  struct Place {
-    uint32_t block, step;
-    bool operator==(const Place&) const = default;
-  };
+  // With fewer, more time goes on turning from one run's codes to the next. More take more memory,
+  // and gain nothing (journal/binned-codes.md).
+  static constexpr uint32_t kBlocksAtOnce = 8;
 
-  bool begin_next_block() {
-    const uint32_t next = has_block_ ? place_.block + 1 : 0;
-    has_block_ = blocks_left_ != 0 && steps_ != 0;
-    if (!has_block_) return false;
-    place_.block = std::countr_zero(blocks_left_);
-    blocks_left_ &= blocks_left_ - 1;
-    if (place_.block > next) later_.skip(place_.block - next);
-    return true;
+  HWY_NOINLINE void decode(uint32_t blocks, uint32_t first_step, uint32_t end_step) {
+    const size_t runs = later_.runs, pitch = pitch_;
+    for (size_t run = 0; run < runs; ++run) {
+      ByStep<LaterRuns::Cursor>& cursors = later_.cursors[run];
+      ByLane<int32_t>*const first = rows_ + run, *const end = first + blocks * pitch;
+      // If a step is dry or is not needed, then no step before it is needed for this one.
+      uint32_t step = end_step;
+      while (step > first_step && cursors[step - 1].at) --step;
+      if (step == 0 || step > first_step) {
+        for (ByLane<int32_t>* row = first; row != end; row += pitch)
+          store_codes(dry_codes(), row->data());
+      }
+      for (; step < end_step; ++step) {
+        const uint8_t *at = cursors[step].at, *const end_of_codes = cursors[step].end;
+        for (ByLane<int32_t>* row = first; row != end; row += pitch) {
+          if (!get_block(at, end_of_codes, row->data())) refuse_blocks(run);
+        }
+        const size_t bytes = at - std::exchange(cursors[step].at, at);
+        if (run + kRunsAhead < runs) prefetch(later_.cursors[run + kRunsAhead][step].at, bytes);
+      }
+    }
   }
 
-  // Takes the rows from the step before this one to place_.step.
-  template <bool kSeveralSteps>
-  HWY_NOINLINE void decode(uint32_t first_step, auto beside) {
+  // There are more streams than the processor follows by itself. A run's blocks are taken to be
+  // about as long as another's, and each is loaded with the line that follows it.
+  static constexpr size_t kRunsAhead = 4;
+  static HWY_INLINE void prefetch(const uint8_t* codes, size_t bytes) {
+    if (!codes) return;
+    for (size_t line = 0; line < 4; ++line) __builtin_prefetch(codes + line * kCacheLine);
+    for (size_t at = 4 * kCacheLine; at < bytes + 2 * kCacheLine; at += kCacheLine)
+      __builtin_prefetch(codes + at);
+  }
+
+  HWY_NOINLINE void survey(const ByLane<int32_t>* rows) {
     std::array<Extremes, kVectors> extremes;
     for (Extremes& some : extremes) some = Extremes::of_none();
-    const size_t runs = later_.runs, pitch = later_.pitch;
-    const size_t steps = kSeveralSteps ? place_.step + 1 - first_step : 1;
-    LaterRuns::Cursor* const cursors = later_.cursors_at(first_step);
-    ByLane<int32_t>* const rows = rows_;
     uint32_t* wet = wet_.data();
-    for (size_t run = 0; run < runs; ++run) {
-      beside(run);
-      Codes codes = first_step == 0 ? dry_codes() : load_codes(&rows[run]);
-      for (size_t step = 0; step < steps; ++step) {
-        LaterRuns::Cursor* const cursor = &cursors[step * pitch + run];
-        // There are more streams than the processor follows by itself.
-        const uint8_t* const soon = cursor[LaterRuns::kRunsAhead].at;
-        __builtin_prefetch(soon), __builtin_prefetch(soon + kCacheLine);
-        if (!get_block(cursor->at, cursor->end, codes)) refuse_blocks(run);
-      }
-      store_codes(codes, rows[run].data());
+    for (size_t run = 0, runs = later_.runs; run < runs; ++run) {
+      const Codes codes = load_codes(rows[run].data());
       for (size_t v = 0; v < kVectors; ++v) extremes[v].add_wet(codes[v]);
       *wet = run;
       wet += !are_dry(codes);
@@ -157,11 +159,10 @@ class Rows {
   }
 
   LaterRuns later_;
-  uint32_t steps_, blocks_left_ = 0;  // as sets of bits
-  bool has_block_ = false;
-  Place place_{};  // of codes_, if has_block_
+  StepSet steps_;
+  size_t pitch_;  // odd, so that a run's rows do not compete for one set of the cache
   Scratch<ByLane<int32_t>> memory_;
-  ByLane<int32_t>* rows_;  // for each run
+  ByLane<int32_t>* rows_;  // [block][run]
   std::vector<uint32_t> wet_;
   NewCodes codes_;
 };

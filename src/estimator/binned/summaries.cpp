@@ -64,9 +64,9 @@ class FieldSummaries final : public Summaries {
                             : nullptr;
       const BlockSet all((uint64_t{1} << blocks_in(history.strip.cells)) - 1);
       counter->for_each(all, [&](uint32_t block, uint32_t step) {
+        counter->write(histograms[step]);
         if (sums)
           put_sized(std::as_bytes(sums->of(block, step, counter->new_codes())), products[step]);
-        counter->write(histograms[step]);
       });
     }
     for_each_step(wet, [&](uint32_t step) {
