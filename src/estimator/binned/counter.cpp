@@ -43,7 +43,7 @@ class BlockCounter final : public Counter {
         packed_.room_for(size_t{2} * kLargestBlock + groups * (1 + kGroupCounts * sizeof(Count)));
     uint8_t* end = put_block(load_codes(windows_.low.data()), nullptr, first);
     end = put_block(load_codes(windows_.length.data()), nullptr, end);
-    end = put_counts(counts_ + kFront, total(), widths_.room_for(groups), end);
+    end = put_counts(counts_ + kFront, total(), end);
     packed_strays_.clear();
     put_strays(strays_, packed_strays_);
     const ByteView packed = std::as_bytes(std::span(first, end));
@@ -130,7 +130,7 @@ class BlockCounter final : public Counter {
     start_[0] = kFront;
     for (uint32_t lane = 0; lane < kBlockCells; ++lane)
       start_[lane + 1] = start_[lane] + windows_.length[lane];
-    counts_ = memory_.room_for(start_[kBlockCells] + 2 * kGroupCounts);
+    counts_ = memory_.room_for(start_[kBlockCells] + (kGroupsAtOnce + 1) * kGroupCounts);
     // Whatever is written beyond its end is soon written over.
     const auto clear = [](Count* from, const Count* end) HWY_ATTR {
       for (; from < end; from += kGroupCounts) std::memset(from, 0, kGroupCounts * sizeof(Count));
@@ -186,7 +186,7 @@ class BlockCounter final : public Counter {
   std::vector<Stray> strays_, far_;
   ByLane<WetCounts> read_;
   Scratch<Count> memory_;
-  Scratch<uint8_t> packed_, widths_;
+  Scratch<uint8_t> packed_;
   Bytes packed_strays_;
 };
 

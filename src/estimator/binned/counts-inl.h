@@ -8,7 +8,6 @@
 #define QUORRA_BINNED_COUNTS_INL_H_
 #endif
 
-#include <bit>
 #include <numeric>
 
 #include "estimator/binned/packing-inl.h"
@@ -25,8 +24,7 @@ constexpr size_t groups_in(size_t counts) { return (counts + kGroupCounts - 1) /
 HWY_INLINE Pairs load_group(const uint16_t* counts) {
   Pairs pairs;
   for (size_t v = 0; v < kPairVectors; ++v) {
-    Words both;
-    hwy::CopyBytes<sizeof both>(counts + 2 * kLanes * v, &both);
+    const Words both = load_words(counts + 2 * kLanes * v);
     pairs[v] = hn::And(both, hn::Set(kWords, UINT16_MAX));
     pairs[kPairVectors + v] = hn::ShiftRight<16>(both);
   }
@@ -36,7 +34,7 @@ HWY_INLINE Pairs load_group(const uint16_t* counts) {
 HWY_INLINE void store_group(const Pairs& pairs, uint16_t* counts) {
   for (size_t v = 0; v < kPairVectors; ++v) {
     const Words both = hn::Or(pairs[v], hn::ShiftLeft<16>(pairs[kPairVectors + v]));
-    hwy::CopyBytes<sizeof both>(&both, counts + 2 * kLanes * v);
+    store_words(both, counts + 2 * kLanes * v);
   }
 }
 
@@ -90,28 +88,33 @@ class CountReader {
   Count last_[2 * kGroupCounts] = {};
 };
 
-// The last group is filled with zeros. `widths` is scratch, with a byte for each group. Returns
-// where they end.
+// put_counts() looks at so many groups at a time, and may load that far beyond the end.
+constexpr size_t kGroupsAtOnce = kLanes;
+
+// The last group is filled with zeros. Returns where they end.
 template <class Count>
-HWY_NOINLINE uint8_t* put_counts(const Count* counts, size_t total, uint8_t* widths, uint8_t* out) {
-  // The widths are found first, because one loop would be a long chain of dependent steps.
-  for (size_t group = 0; group < groups_in(total); ++group) {
-    uint64_t any = 0;
-    for (size_t i = 0; i < kGroupCounts; i += sizeof any / sizeof(Count))
-      any |= load<uint64_t>(counts + kGroupCounts * group + i);
-    any |= any >> 32;
-    if (sizeof(Count) == 2) any |= any >> 16;
-    const uint32_t width = std::bit_width(static_cast<Count>(any));
-    widths[group] = width > kWidest ? kWholeCounts : width;
-  }
-  for (size_t group = 0; group < groups_in(total); ++group, counts += kGroupCounts) {
-    const uint32_t width = *out = widths[group];
-    if (sizeof(Count) == 4 && width == kWholeCounts) {
-      std::memcpy(out + 1, counts, kGroupCounts * sizeof(Count));
-    } else {
-      pack(load_group(counts), width, out + 1);
+HWY_NOINLINE uint8_t* put_counts(const Count* counts, size_t total, uint8_t* out) {
+  for (size_t left = groups_in(total); left > 0;) {
+    std::array<Words, kGroupsAtOnce> bits;
+    for (size_t group = 0; group < kGroupsAtOnce; ++group) {
+      bits[group] = hn::Zero(kWords);
+      for (size_t at = 0; at < kGroupCounts; at += sizeof(Words) / sizeof(Count))
+        bits[group] = hn::Or(bits[group], load_words(counts + group * kGroupCounts + at));
     }
-    out += 1 + 4 * width;
+    uint32_t all_bits[kGroupsAtOnce];
+    join_lanes(
+        kWords, bits, [](Words a, Words b) HWY_ATTR { return hn::Or(a, b); }, all_bits);
+    for (const uint32_t any : std::span(all_bits).first(std::min(left, kGroupsAtOnce))) {
+      uint32_t width = width_of(sizeof(Count) == 2 ? (any | any >> 16) & UINT16_MAX : any);
+      if (sizeof(Count) == 4 && width > kWidest) {
+        width = kWholeCounts;
+        std::memcpy(out + 1, counts, kGroupCounts * sizeof(Count));
+      } else {
+        pack(load_group(counts), width, out + 1);
+      }
+      *out = static_cast<uint8_t>(width);
+      out += 1 + 4 * width, counts += kGroupCounts, --left;
+    }
   }
   return out;
 }

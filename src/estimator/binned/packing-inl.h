@@ -25,6 +25,50 @@ constexpr size_t kPairVectors = kPairs / kLanes;
 // The first number of each pair, and then the second of each.
 using Pairs = std::array<Words, 2 * kPairVectors>;
 
+// A plain copy would go through memory in halves with AVX2, and the next load would wait for them.
+HWY_INLINE Words load_words(const void* from) {
+#if HWY_TARGET == HWY_SCALAR
+  return hn::Set(kWords, load<uint32_t>(from));
+#else
+  const hn::Repartition<uint8_t, decltype(kWords)> bytes;
+  return hn::BitCast(kWords, hn::LoadU(bytes, static_cast<const uint8_t*>(from)));
+#endif
+}
+
+HWY_INLINE void store_words(Words words, void* to) {
+#if HWY_TARGET == HWY_SCALAR
+  std::memcpy(to, &words, sizeof words);
+#else
+  const hn::Repartition<uint8_t, decltype(kWords)> bytes;
+  hn::StoreU(hn::BitCast(bytes, words), bytes, static_cast<uint8_t*>(to));
+#endif
+}
+
+// As std::bit_width(), which has a branch for 0, but only for numbers under 2^63.
+HWY_INLINE uint32_t width_of(uint64_t number) { return 63 - __builtin_clzll(2 * number + 1); }
+
+// Joins all the lanes of each vector, in far fewer steps than it takes for one vector at a time.
+// The count is a power of two, and at most that of the lanes, unless there is only one lane.
+template <class D, size_t kCount>
+HWY_INLINE void join_lanes(D d, std::array<hn::Vec<D>, kCount> vectors, auto join,
+                           hn::TFromD<D>* results) {
+  if constexpr (kLanes == 1) {
+    for (size_t i = 0; i < kCount; ++i) results[i] = hn::GetLane(vectors[i]);
+  } else {
+    const auto halve = [&](auto first, auto second) HWY_ATTR {
+      return join(ConcatEven(d, second, first), ConcatOdd(d, second, first));
+    };
+    for (size_t count = kCount / 2; count > 0; count /= 2) {
+      for (size_t i = 0; i < count; ++i) vectors[i] = halve(vectors[2 * i], vectors[2 * i + 1]);
+    }
+    for (size_t lanes = kLanes; lanes > kCount; lanes /= 2)
+      vectors[0] = halve(vectors[0], vectors[0]);
+    hn::TFromD<D> all[kLanes];
+    hn::StoreU(vectors[0], d, all);
+    std::copy_n(all, kCount, results);
+  }
+}
+
 #if HWY_TARGET <= HWY_AVX2
 
 struct alignas(64) Packing {
@@ -52,11 +96,10 @@ constexpr auto kPackings = [] {
 
 HWY_INLINE Pairs unpack(const uint8_t* in, size_t width) {
   const Packing& table = kPackings[width];
-  const hn::Repartition<uint8_t, decltype(kWords)> bytes;
   const Words mask = hn::Set(kWords, table.mask);
   Pairs numbers;
   for (size_t v = 0; v < kPairVectors; ++v) {
-    const Words words = hn::BitCast(kWords, hn::LoadU(bytes, in + v * kLanes * width / 4));
+    const Words words = load_words(in + v * kLanes * width / 4);
     const Words low =
         hn::TableLookupLanes(words, hn::IndicesFromVec(kWords, hn::Load(kWords, table.low_word)));
     const Words high =

@@ -14,6 +14,20 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
+// `table` has the summand of a dry cell, and then that of each code from `least` on.
+[[maybe_unused]] void look_up(const ByLane<int32_t>& codes, int32_t least, const double* table,
+                              ByLane<double>& summands) {
+  const hn::CappedTag<double, kBlockCells> d;
+  const hn::RebindToSigned<decltype(d)> wide;
+  const hn::Rebind<int32_t, decltype(d)> narrow;
+  for (size_t lane = 0; lane < kBlockCells; lane += hn::Lanes(d)) {
+    const auto some = hn::PromoteTo(wide, hn::LoadU(narrow, &codes[lane]));
+    const auto places =
+        hn::IfThenZeroElse(some == hn::Zero(wide), some - hn::Set(wide, int64_t{least} - 1));
+    hn::StoreU(hn::GatherIndex(d, table, places), d, &summands[lane]);
+  }
+}
+
 // Each run has its summands, and its value of each term.
 [[maybe_unused]] void add_runs(std::span<const ByLane<double>> summands, const double* const* terms,
                                std::span<ByLane<double>> all_sums) {
@@ -38,6 +52,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace quorra::estimator::binned {
 
+HWY_EXPORT(look_up);
 HWY_EXPORT(add_runs);
 
 template <class Real>
@@ -70,6 +85,16 @@ std::span<const ByLane<double>> Products<Real>::of(uint32_t block, uint32_t step
   sums_.assign(terms_, {});
   std::ranges::copy(stored, reinterpret_cast<std::byte*>(sums_.data()));
 
+  const auto summand_of = [this](Code code) {
+    return summand(code == kDry ? origin_ : centres_[code].centre);
+  };
+  // A table of all the block's codes pays if it has far fewer entries than there are values.
+  const int32_t least = std::ranges::min(codes.ranges.least);
+  const Code most = std::ranges::max(codes.ranges.most);
+  const bool has_table = most - least < std::ssize(codes.wet) * kBlockCells / 2;
+  table_.assign(1, summand_of(kDry));
+  for (Code code = least; has_table && code <= most; ++code) table_.push_back(summand_of(code));
+
   constexpr size_t kBatch = 32;
   alignas(kCacheLine) std::array<ByLane<double>, kBatch> summands;
   std::array<const double*, kBatch> terms;
@@ -83,9 +108,10 @@ std::span<const ByLane<double>> Products<Real>::of(uint32_t block, uint32_t step
     size_t taken = 0;
     for (uint32_t run; taken < kBatch && (run = next_run()) != UINT32_MAX; ++taken) {
       wet += wet != codes.wet.end() && *wet == run;
-      for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
-        const Code code = codes.rows[run][lane];
-        summands[taken][lane] = summand(code == kDry ? origin_ : centres_[code].centre);
+      if (has_table) {
+        HWY_DYNAMIC_DISPATCH(look_up)(codes.rows[run], least, table_.data(), summands[taken]);
+      } else {
+        std::ranges::transform(codes.rows[run], summands[taken].begin(), summand_of);
       }
       for (; escaped != codes.escaped.end() && escaped->run == run; ++escaped)
         summands[taken][escaped->lane] = summand(centres_[escaped->code].centre);

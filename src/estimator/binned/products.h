@@ -32,6 +32,7 @@ class Products {
   size_t terms_;
   std::vector<double> polynomials_;  // [run of History::wet][term]
   ByStep<BlockPieces> stored_;
+  std::vector<double> table_;  // see look_up()
   std::vector<ByLane<double>> sums_;
 };
 

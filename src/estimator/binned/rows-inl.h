@@ -96,9 +96,9 @@ class Rows {
   }
 
  private:
-  // With fewer, more time goes on turning from one run's codes to the next. More take more memory,
-  // and gain nothing (journal/binned-codes.md).
-  static constexpr uint32_t kBlocksAtOnce = 8;
+  // With fewer, more time goes on turning from one run's codes to the next. More gain nothing, and
+  // a long log's rows would outgrow the second cache (journal/binned-write-path.md).
+  static constexpr uint32_t kBlocksAtOnce = 4;
 
   HWY_NOINLINE void decode(uint32_t blocks, uint32_t first_step, uint32_t end_step) {
     const size_t runs = later_.runs, pitch = pitch_;
