@@ -33,12 +33,24 @@ void keep_slower(Call& call, const Call& other) {
   if (other.seconds > call.seconds) call = other;
 }
 
+// Turns places in the box into cells of a grid with so many columns.
+void place_in(Box box, uint64_t columns, std::vector<uint64_t>& ids) {
+  for (uint64_t& id : ids) {
+    const uint64_t row = uint32_t(id) / uint32_t(box.columns);
+    id = (box.first_row + row) * columns + box.first_column + id - row * box.columns;
+  }
+}
+
 class Attempt {
  public:
   Attempt(const Scenario& scenario, const Rank& rank, uint32_t run)
       : scenario_(scenario), rank_(rank), log_{.run = run} {
     log_.solver_cpu_s = -seconds_on(CLOCK_THREAD_CPUTIME_ID);
-    values_.resize(share_of(kOwnPlace, scenario.ensemble.cells).size());
+    const Ensemble& ensemble = scenario.ensemble;
+    if (ensemble.footprint > 0) reach_ = ensemble.reach(run);
+    std::vector<uint64_t>& ids = share_of(kOwnPlace, reach_ ? reach_->cells() : ensemble.cells);
+    if (reach_) place_in(*reach_, ensemble.columns, ids);
+    values_.resize(ids.size());
   }
 
   AttemptLog play(const quorra_options& options) {
@@ -61,7 +73,7 @@ class Attempt {
     uint32_t first_step;  // one that has fewer steps than the others has the run's last
   };
 
-  const std::vector<uint64_t>& share_of(const std::string& place, uint64_t cells) {
+  std::vector<uint64_t>& share_of(const std::string& place, uint64_t cells) {
     return ids_[place] =
                cells_of(scenario_.partition, cells, hash_of({scenario_.ensemble.seed, log_.run}),
                         rank_.group.rank, rank_.group.size);
@@ -94,6 +106,10 @@ class Attempt {
     };
     if (!timed(log_.attach, call)) return false;
     log_.attempt = quorra_attempt(handle_);
+    const auto declare = [&] {
+      return quorra_declare_footprint(handle_, nullptr, reach_->cells());
+    };
+    if (Call untimed; reach_ && !timed(untimed, declare)) return false;
     std::vector<std::string> names = scenario_.fields;
     if (names.empty()) {
       while (const char* name = quorra_field_name(handle_, names.size())) names.push_back(name);
@@ -170,6 +186,7 @@ class Attempt {
   const Scenario& scenario_;
   const Rank& rank_;
   AttemptLog log_;
+  std::optional<Box> reach_;
   std::map<std::string, std::vector<uint64_t>> ids_;  // by place
   std::vector<double> values_;
   std::vector<Field> fields_;

@@ -20,6 +20,10 @@ void synthetic_quantiles(const Ensemble* ensemble, double p, uint32_t step, cons
   ensemble->quantiles(p, step, {ids, id_count}, values);
 }
 
+void synthetic_reach(const Ensemble* ensemble, uint32_t run, quorra::synthetic::Box* box) {
+  *box = ensemble->reach(run);
+}
+
 uint64_t synthetic_default_columns(uint64_t cells) {
   return quorra::synthetic::default_columns(cells);
 }

@@ -36,6 +36,7 @@ void Scenario::add_options(CLI::App& app) {
   app.add_option("--flood", ensemble.flood, "Over the spillway, in standard deviations");
   app.add_option("--tailwater", ensemble.tailwater,
                  "Likewise; by default, the run's id draws both");
+  app.add_option("--footprint", ensemble.footprint, "The cells of an ordinary run; 0: all");
   app.add_option("--fields", fields, "The fields to send; by default all")->delimiter(',');
   add_choice(app, "--partition", partition, {"block", "scattered", "uneven"},
              "How the ranks divide the cells");
