@@ -5,6 +5,19 @@
 #include <limits>
 
 namespace quorra::study {
+namespace {
+
+// For each byte, -1 where it has a bit and 1 elsewhere. With these, the sums are vectorised.
+constexpr size_t kSignsInRow = 8;
+constexpr auto kSigns = [] {
+  std::array<std::array<double, kSignsInRow>, 1 << kSignsInRow> rows{};
+  for (size_t byte = 0; byte < rows.size(); ++byte) {
+    for (size_t i = 0; i < kSignsInRow; ++i) rows[byte][i] = byte >> i & 1 ? -1 : 1;
+  }
+  return rows;
+}();
+
+}  // namespace
 
 std::optional<double> mesh_mismatch(const MeshFingerprint& one, const MeshFingerprint& other) {
   bool match = true;
@@ -32,7 +45,10 @@ void Fingerprinter::add(uint64_t id, std::span<const double> centre,
   for (size_t axis = 0; axis < centre.size(); ++axis) {
     Totals& totals = totals_[axis];
     const double x = centre[axis];
-    for (size_t k = 0; k < kSums; ++k) totals.signed_sums[k] += (1 - 2 * int(signs >> k & 1)) * x;
+    for (size_t k = 0; k < kSums; k += kSignsInRow) {
+      const auto& row = kSigns[signs >> k & UINT8_MAX];
+      for (size_t i = 0; i < kSignsInRow; ++i) totals.signed_sums[k + i] += row[i] * x;
+    }
     totals.sum += x;
     totals.squares += x * x;
     if (!widths.empty()) totals.squared_widths += widths[axis] * widths[axis];

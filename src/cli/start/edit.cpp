@@ -130,10 +130,16 @@ void Edit::store(cluster::Roster& roster, const cluster::Roster& assigned, bool 
   std::optional<study::Cache> cache = cluster::cached_definition(roster);
   const std::optional<study::Proposal> pending = study::read_proposal(directory_.path());
   study::Definition file{study_.text, study_.table_text, {}, study_.source_times};
-  if (pending || cache) file.meshes = (pending ? pending->definition : cache->definition).meshes;
+  const study::Definition* last = pending ? &pending->definition
+                                  : cache ? &cache->definition
+                                          : nullptr;
+  if (last) file.meshes = last->meshes;
   file.meshes.resize(study_.places.size());
   for (size_t place = 0; place < file.meshes.size(); ++place) {
-    take_mesh(place, file.meshes[place]);
+    // The same text gives the same grid, whose fingerprint takes seconds if it is large.
+    const std::optional<study::MeshSpec>& mesh = study_.places[place].mesh;
+    if (!(last && last->study == file.study && mesh && mesh->is_grid() && file.meshes[place]))
+      take_mesh(place, file.meshes[place]);
     take_measures(directory_, study_.places[place], place, file.meshes[place]);
   }
   if (is_first_start(roster) && cache && cache->mark.revision == 0)

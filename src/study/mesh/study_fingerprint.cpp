@@ -11,9 +11,14 @@ namespace {
 MeshFingerprint fingerprint_of_grid(const MeshSpec& grid, uint64_t cells) {
   Fingerprinter fingerprinter;
   std::vector<double> centre(grid.shape.size());
-  for (uint64_t id = 0; id < cells; ++id) {
-    for (size_t axis = 0; axis < centre.size(); ++axis) centre[axis] = grid.centre(id, axis);
-    fingerprinter.add(id, centre, grid.at_nodes ? std::span<const double>() : grid.spacing);
+  const uint64_t columns = grid.value_shape()[0];
+  for (uint64_t row = 0; row < cells; row += columns) {
+    for (size_t axis = 1; axis < centre.size(); ++axis) centre[axis] = grid.centre(row, axis);
+    for (uint64_t column = 0; column < columns; ++column) {
+      centre[0] = grid.centre(column, 0);
+      fingerprinter.add(row + column, centre,
+                        grid.at_nodes ? std::span<const double>() : grid.spacing);
+    }
   }
   return fingerprinter.finish(centre.size());
 }
