@@ -139,6 +139,11 @@ Command::Action define_export(CLI::App& app) {
       app.add_flag("--each-run", options->each_run,
                    "In NAME.csv, each run's values in place of the percentiles"),
       app.add_option("--step", options->step, "Only this step, counting from 0")->needs(file),
+      app.add_option("--window", options->window,
+                     "Only the cells of a grid within XMIN,YMIN,XMAX,YMAX")
+          ->needs(file)
+          ->delimiter(',')
+          ->allow_extra_args(false),
       app.add_option("--field", options->fields, "Only these fields")
           ->needs(file)
           ->delimiter(',')

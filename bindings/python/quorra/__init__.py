@@ -13,7 +13,7 @@ from quorra.errors import (
     Unavailable,
 )
 from quorra.hazard import hazard_curve
-from quorra.results import at_resolution, open
+from quorra.results import at_resolution, open, window
 from quorra.solver import Run, attach
 
 if TYPE_CHECKING:
@@ -34,6 +34,7 @@ __all__ = [
     "attach",
     "hazard_curve",
     "open",
+    "window",
 ]
 
 

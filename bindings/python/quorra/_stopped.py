@@ -23,12 +23,13 @@ from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 from quorra._basis import Basis, basis_of, check_basis
 from quorra._command import run_program
 from quorra._folder import held
-from quorra._lazy import Indices, LazyArray, Selection, checked
+from quorra._lazy import Indices, LazyArray, Selection, among, checked, covers, with_cell_ids
 from quorra._netcdf_settings import only_own_settings
 from quorra.errors import Expired, QuorraError, Unavailable
 
 # NetCDF is not safe for threads, and xarray's own lock covers only the reading of values.
 _NETCDF = threading.RLock()
+_UNWANTED_VALUES = 1 << 20  # that one read may have beside those that are wanted
 
 
 def has_stopped(directory: Path) -> bool:
@@ -153,6 +154,11 @@ class _Opener:
         self._file = file
         with NETCDF4_PYTHON_LOCK, contextlib.closing(_Share(file)) as maps:
             self._first = self._latest = maps.shared.digests
+            self.cell_axes = [
+                (name, axis.size, maps.variables[name].__dict__)
+                for name, axis in maps.dimensions.items()
+                if name.endswith("cell") and name in maps.variables
+            ]
 
     def __call__(self, mode: str) -> _Share:
         maps = _Share(self._file)
@@ -179,10 +185,28 @@ class _XarraysLock:
 
 
 def _open_maps(opener: _Opener, **options: Any) -> xr.Dataset:
+    """It lacks the opener's `cell_axes`."""
     manager = xr.backends.CachingFileManager(opener, mode="r")
     store = xr.backends.NetCDF4DataStore(manager, lock=_XarraysLock())
+    options["drop_variables"] = [name for name, _, _ in opener.cell_axes]
     # Times stay numbers, as they are while the study runs.
     return xr.open_dataset(store, decode_times=False, decode_timedelta=False, **options)
+
+
+def _read_numbers(variable: xr.Variable, indices: Sequence[Indices]) -> NDArray[Any]:
+    """The last axis is read in stretches, since NetCDF would take each index by itself."""
+    *leading, cells = indices
+    whole = (slice(one[0], one[-1] + 1) for one in leading)
+    keys = [
+        cut if np.array_equal(one, np.arange(cut.start, cut.stop)) else one
+        for cut, one in zip(whole, leading)
+    ]
+    values = np.empty([one.size for one in indices], variable.dtype)
+    most = cells.size + _UNWANTED_VALUES * cells.size // values.size
+    for piece, cover in covers(cells, most, strided=False):
+        stretch = variable[(*keys, slice(cover.start, cover.stop))].values
+        values[..., piece] = stretch[..., among(cover, cells[piece])]
+    return values
 
 
 def _read_part(
@@ -190,12 +214,11 @@ def _read_part(
 ) -> NDArray[Any]:
     """It is given the file's name, which may be a _Scratch, only to keep that."""
     whole = tuple(slice(one[0], one[-1] + 1) for one in indices)
-    keys = (cut if cut.stop - cut.start == one.size else one for cut, one in zip(whole, indices))
     with _NETCDF:
         try:
             if variable.dtype.kind in "OU":  # netCDF4 makes strides of indices; strings have none
                 return variable[whole].values[np.ix_(*(one - one[0] for one in indices))]
-            return variable[tuple(keys)].values
+            return _read_numbers(variable, indices)
         finally:  # a later export may lack the variable
             check()
 
@@ -223,6 +246,7 @@ class _SavedStudy(xr.backends.BackendEntrypoint):
                 array = LazyArray(one.shape, one.dtype, read)
                 lazy[name] = xr.Variable(one.dims, Selection(array), one.attrs, one.encoding)
         maps = xr.Dataset({**saved.variables, **lazy}, attrs=saved.attrs).set_coords(saved.coords)
+        maps = with_cell_ids(maps, opener.cell_axes)
         maps.encoding = saved.encoding | {"source": str(filename_or_obj)}
         maps.set_close(functools.partial(_close, saved))
         return maps
@@ -280,7 +304,7 @@ def read_saved(
     """
     file = directory / "maps.nc"
     with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
-        with _NETCDF, _open_maps(_Opener(file), drop_variables="cell") as saved:
+        with _NETCDF, _open_maps(_Opener(file)) as saved:
             is_ours = saved.attrs.get("study_id") == identity["study_id"] and "basis" in saved.attrs
             # A file without run_order is an earlier release's, whose runs are in another order.
             if is_ours and {name, "run_order"} <= saved.variables.keys():
@@ -300,7 +324,7 @@ def read_saved(
                         in_file = saved[variable.dims[axis]].values.tolist()
                         places = np.array([in_file.index(label) for label in labels])
                         indices = (*indices[:axis], places[indices[axis]], *indices[axis + 1 :])
-                    return variable[indices].values
+                    return _read_numbers(variable, indices)
                 if saved.epoch > epoch:
                     raise Expired(
                         f"the study has stopped, and its maps.nc holds epoch {saved.epoch}, with "

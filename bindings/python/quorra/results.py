@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import ctypes
 import os
 from pathlib import Path
@@ -89,6 +90,54 @@ def _is_copy(directory: Path) -> bool:
     with held(directory) as folder:
         _check(library().quorra_directory_is_copy(bytes(folder), ctypes.byref(is_copy)))
     return bool(is_copy.value)
+
+
+def window(
+    maps: xarray.Dataset,
+    x: tuple[float, float] = (-np.inf, np.inf),
+    y: tuple[float, float] = (-np.inf, np.inf),
+) -> xarray.Dataset:
+    """The cells whose centres lie within these bounds: window(maps, x=(0, 500), y=(100, 900)).
+
+    No map is read until it is used, and then only there. The cells keep their ids. On a grid,
+    `grid_shape` becomes that of the window.
+    """
+    if not {"cell_x", "cell_y"} <= maps.coords.keys() or "cell" not in maps.dims:
+        raise QuorraError(
+            "these maps lack cell_x or cell_y, so they have no windows.\n  Give the study a [mesh]."
+        )
+    shape = np.ravel(maps.attrs.get("grid_shape", ())).tolist()
+    if len(shape) == 2 and _is_whole_grid(maps, *shape):
+        columns = _within(x, maps.cell_x.variable, range(shape[0]))
+        rows = _within(y, maps.cell_y.variable, range(0, shape[0] * shape[1], shape[0]))
+        part = maps.isel(cell=np.add.outer(np.array(rows, int), np.array(columns, int)).ravel())
+        part.attrs = maps.attrs | {"grid_shape": np.array([len(columns), len(rows)])}
+    else:
+        xs, ys = maps.cell_x.values, maps.cell_y.values
+        part = maps.isel(cell=(x[0] <= xs) & (xs <= x[1]) & (y[0] <= ys) & (ys <= y[1]))
+        part.attrs = {name: value for name, value in maps.attrs.items() if name != "grid_shape"}
+    if part.sizes["cell"] == 0:
+        raise QuorraError(
+            f"no cell's centre lies within x = {x} and y = {y}.\n"
+            "  Give the least and the greatest of each, in the units of cell_x and cell_y."
+        )
+    return part
+
+
+def _is_whole_grid(maps: xarray.Dataset, columns: int, rows: int) -> bool:
+    """A selection keeps the `grid_shape` of the dataset from which it was made."""
+    ids = maps.indexes["cell"]
+    return bool(ids.size == columns * rows and ids.is_monotonic_increasing and ids.is_unique)
+
+
+def _within(bounds: tuple[float, float], positions: xarray.Variable, cells: range) -> range:
+    """Those of `cells`, along which the positions ascend. It reads only a few."""
+
+    def position(cell: int) -> float:
+        return float(positions[cell].values)
+
+    first = bisect.bisect_left(cells, bounds[0], key=position)
+    return cells[first : bisect.bisect_right(cells, bounds[1], key=position)]
 
 
 def at_resolution(maps: xarray.Dataset, field: str) -> xarray.DataArray:

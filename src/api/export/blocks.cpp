@@ -8,6 +8,7 @@
 #include "api/client/access.h"
 #include "api/client/decoding.h"
 #include "api/export/error_survey.h"
+#include "api/export/flat_maps.h"
 #include "api/export/hdf5.h"
 #include "api/reader/map_reader.h"
 #include "study/read_grain.h"
@@ -19,52 +20,73 @@ namespace {
 constexpr size_t kBlockBytes = 24 << 20;
 constexpr size_t kFetchers = 8;
 constexpr size_t kFewestShardsInBlock = 4;
+constexpr size_t kMostRowsInBlock = 4096;  // of a window
 
-// How many statistics of this kind are fetched.
-size_t count_of(estimator::Statistic::Kind kind, const Contents& contents,
-                const study::Field& field, bool of_change) {
-  if (of_change && about(kind).needs == estimator::Option::kSensitivity) return 0;
-  return contents.count(field, kind);
-}
+// What a block of maps asks the API for: only the statistics and planes that the file has.
+struct Layers {
+  struct Map {
+    const Variable& variable;
+    size_t index;             // as for places_along()
+    size_t statistic, plane;  // places in the lists
+  };
 
-// The API's names for what is fetched, in the order of their kinds.
-std::vector<std::string> statistics_of(const Contents& contents, const study::Field& field,
-                                       bool of_change = false) {
-  std::vector<std::string> names;
-  for (const auto kind : estimator::kStatisticKinds) {
-    for (size_t i = 0; i < count_of(kind, contents, field, of_change); ++i) {
-      names.push_back(std::string(about(kind).name) + contents.argument_text(field, kind, i));
+  Layers(const Contents& contents, const Block& block) {
+    constexpr const char* kPlaneNames[] = {
+        "estimate", "lower", "upper", "rank_error", "confidence_lower", "confidence_upper"};
+    const study::FieldSpec& field = block.field;
+    for (const Variable& variable : kVariables) {
+      if (variable.of_change != block.of_change) continue;
+      const size_t count = contents.count(field, variable) / places_in(contents.splits(field));
+      for (size_t i = 0; i < count; ++i) {
+        const size_t index = block.split * count + i;
+        if (!is_chosen(contents, flat_name(contents, field, variable, index))) continue;
+        const std::string statistic = std::string(about(variable.kind).name) +
+                                      contents.argument_text(field, variable.kind, i);
+        maps.push_back({variable, index, place_among(statistics, statistic),
+                        place_among(planes, kPlaneNames[size_t(variable.plane)])});
+      }
     }
   }
-  return names;
-}
 
-// Likewise for the planes.
-std::vector<std::string> planes_of(const study::FieldSpec& field) {
-  std::vector<std::string> names = {"estimate", "lower", "upper", "rank_error"};
-  if (field.sampling_error) names.insert(names.end(), {"confidence_lower", "confidence_upper"});
-  return names;
-}
+  // Adds the name if it is new.
+  static size_t place_among(std::vector<std::string>& names, const std::string& name) {
+    const size_t place = std::ranges::find(names, name) - names.begin();
+    if (place == names.size()) names.push_back(name);
+    return place;
+  }
 
-// Where the statistics of this kind begin, in their list.
-size_t first_of(estimator::Statistic::Kind kind, const Contents& contents,
-                const study::Field& field, bool of_change) {
-  size_t first = 0;
-  for (const auto earlier : estimator::kStatisticKinds)
-    first += earlier < kind ? count_of(earlier, contents, field, of_change) : 0;
-  return first;
-}
+  std::vector<std::string> statistics, planes;
+  std::vector<Map> maps;
+};
+
+// How a field's cells in the file may be cut into blocks.
+struct Grain {
+  Grain(const Contents& contents, const study::Field& field, size_t chunk)
+      : all(contents.study.places[field.place].cells),
+        shard(contents.layout.places[field.place].shard_cells),
+        unit(chunk) {
+    const std::optional<Window>& window = contents.windows[field.place];
+    if (!window) return;
+    unit = window->size[0];
+    most = kMostRowsInBlock * unit;
+    shard = at_least(shard / window->columns * unit);
+  }
+
+  size_t at_least(size_t cells) const {
+    return std::min(std::max<size_t>((cells + unit - 1) / unit, 1) * unit, most);
+  }
+
+  size_t all, shard, unit, most = SIZE_MAX;
+};
 
 // A rank reads all of a shard's cells and steps for each run, so a block has them all.
-void plan_kept_blocks(const study::FieldSpec& field, const study::Place& place, size_t runs,
+void plan_kept_blocks(const study::FieldSpec& field, const Grain& grain, size_t runs,
                       std::vector<Block>& blocks) {
-  const size_t run_bytes =
-      estimator::value_bytes(field.precision) * place.shard_cells * field.steps;
+  const size_t run_bytes = estimator::value_bytes(field.precision) * grain.shard * field.steps;
   const size_t at_once = kBlockBytes / run_bytes + 1;
-  for (size_t cell = 0; cell < place.cells; cell += place.shard_cells) {
+  for (size_t cell = 0; cell < grain.all; cell += grain.shard) {
     for (size_t run = 0; run < runs; run += at_once) {
-      blocks.push_back({field, 0, field.steps, cell,
-                        std::min<size_t>(place.shard_cells, place.cells - cell), run,
+      blocks.push_back({field, 0, field.steps, cell, std::min(grain.shard, grain.all - cell), run,
                         std::min(at_once, runs - run)});
     }
   }
@@ -72,32 +94,36 @@ void plan_kept_blocks(const study::FieldSpec& field, const study::Place& place, 
 
 // Blocks follow the file's chunks. They are a few shards wide, because a rank may have to rebuild a
 // shard's slabs for each block that has a part of it.
-std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& layout,
-                               const MapFile& file) {
+std::vector<Block> plan_blocks(const Contents& contents, const MapFile& file) {
   std::vector<Block> blocks;
   for (const study::FieldSpec& field : contents.fields) {
-    const auto& [name, all_cells, shard_cells] = layout.places[field.place];
-    const size_t layers = statistics_of(contents, field).size() * planes_of(field).size();
+    const Grain grain(contents, field, file.chunk_cells(contents.study.place_of(field).cells));
+    std::vector<Block> kinds;  // one for each answer that the same cells and steps need
+    size_t layers = 1;
+    for (size_t split = 0; split < places_in(contents.splits(field)); ++split) {
+      for (const bool of_change : {false, true}) {
+        const Block kind{.field = field, .split = split, .of_change = of_change};
+        const Layers asked(contents, kind);
+        if (!asked.maps.empty()) kinds.push_back(kind);
+        layers = std::max(layers, asked.statistics.size() * asked.planes.size());
+      }
+    }
     const size_t series = kBlockBytes / (layers * estimator::value_bytes(field.precision));
-    const size_t shards =
-        std::max(kFewestShardsInBlock, series / (size_t{shard_cells} * field.steps));
-    const size_t chunk = file.chunk_cells(all_cells);
+    const size_t shards = std::max(kFewestShardsInBlock, series / (grain.shard * field.steps));
     const size_t together = std::min(study::read_grain(field).steps, field.steps);
-    const size_t wanted = std::min({series / together, shards * shard_cells, size_t{all_cells}});
-    const size_t cells = std::max<size_t>((wanted + chunk - 1) / chunk, 1) * chunk;
+    const size_t cells =
+        grain.at_least(std::min({series / together, shards * grain.shard, grain.all}));
     const size_t steps = std::max<size_t>(series / cells / together, 1) * together;
-    for (size_t cell = 0; cell < all_cells; cell += cells) {
+    for (size_t cell = 0; cell < grain.all; cell += cells) {
       for (size_t step = 0; step < field.steps; step += steps) {
-        Block block{field, step, std::min(steps, field.steps - step), cell,
-                    std::min(cells, all_cells - cell)};
-        for (; block.split < places_in(contents.splits(field)); ++block.split) {
-          blocks.push_back(block);
-          if (!field.compare_with.empty()) blocks.emplace_back(block).of_change = true;
+        for (Block block : kinds) {
+          block.first_step = step, block.steps = std::min(steps, field.steps - step);
+          block.first_cell = cell, block.cells = std::min(cells, grain.all - cell);
+          blocks.push_back(std::move(block));
         }
       }
     }
-    if (field.keep_values)
-      plan_kept_blocks(field, layout.places[field.place], contents.manifest.size(), blocks);
+    if (field.keep_values) plan_kept_blocks(field, grain, contents.manifest.size(), blocks);
   }
   return blocks;
 }
@@ -149,7 +175,7 @@ class BlockFetcher {
         hurry_(std::move(hurry)) {}
 
   void run(const study::StudyDirectory& directory) {
-    const StudyInfo study_info(contents_.study, directory.layout(), directory);
+    const StudyInfo study_info(contents_.whole_study, directory.layout(), directory);
     std::vector<std::jthread> fetchers;
     const size_t count = std::min(kFetchers, blocks_.size());
     for (size_t i = 0; i < count; ++i) {
@@ -167,10 +193,11 @@ class BlockFetcher {
     calm_hdf5();
     BlockSource source(directory, study_info, hurry_);
     for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
-      const Buffer answer = source.get(target_of(block));
+      const Layers layers(contents_, block);
+      const Buffer answer = source.get(target_of(block, layers));
       const std::lock_guard lock(mutex_);
       if (failure_) return;
-      store(block, values_in(answer, block));
+      store(block, layers, values_in(answer, block, layers));
       if (progress_) progress_(1.0 * ++done_ / blocks_.size());
     }
   } catch (...) {
@@ -178,31 +205,33 @@ class BlockFetcher {
     if (!failure_) failure_ = std::current_exception();
   }
 
-  std::string target_of(const Block& block) const {
+  std::string target_of(const Block& block, const Layers& layers) const {
+    const std::optional<Window>& window = contents_.windows[block.field.place];
+    const std::string cells =
+        window ? "box=" + window->box_of(block.first_cell, block.cells)
+               : fmt::format("cells={}:{}", block.first_cell, block.first_cell + block.cells);
     const size_t step = contents_.steps_skipped(block.field) + block.first_step;
     if (block.runs > 0) {
-      return fmt::format(
-          "/v1/values/{}?epoch={}&runs={}:{}&steps={}:{}&cells={}:{}&weights_digest={}",
-          block.field.name, contents_.epoch, block.first_run, block.first_run + block.runs, step,
-          step + block.steps, block.first_cell, block.first_cell + block.cells,
-          contents_.study.weights.digest);
+      return fmt::format("/v1/values/{}?epoch={}&runs={}:{}&steps={}:{}&{}&weights_digest={}",
+                         block.field.name, contents_.epoch, block.first_run,
+                         block.first_run + block.runs, step, step + block.steps, cells,
+                         contents_.study.weights.digest);
     }
     // A run that fails meanwhile must not widen only the later blocks' intervals.
     const size_t scenario =
         block.split * contents_.scenarios().count() / places_in(contents_.splits(block.field));
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
-        "&planes={}&steps={}:{}&cells={}:{}{}{}",
-        block.field.name, contents_.epoch,
-        fmt::join(statistics_of(contents_, block.field, block.of_change), ","),
-        fmt::join(planes_of(block.field), ","), step, step + block.steps, block.first_cell,
-        block.first_cell + block.cells, contents_.query(block.field, block.split),
+        "&planes={}&steps={}:{}&{}{}{}",
+        block.field.name, contents_.epoch, fmt::join(layers.statistics, ","),
+        fmt::join(layers.planes, ","), step, step + block.steps, cells,
+        contents_.query(block.field, block.split),
         block.of_change
             ? "&compare_with=" + block.field.compare_with
             : fmt::format("&uncounted_runs={}", contents_.uncounted_by_scenario.at(scenario)));
   }
 
-  ByteView values_in(const Buffer& answer, const Block& block) const try {
+  ByteView values_in(const Buffer& answer, const Block& block, const Layers& layers) const try {
     if (block.runs > 0) {
       const auto first = contents_.manifest.begin() + std::ptrdiff_t(block.first_run);
       return read_map(answer.view(),
@@ -212,35 +241,25 @@ class BlockFetcher {
                        {"dtype", estimator::name_of(block.field.precision)},
                        {"shape", {block.runs, block.steps, block.cells}}});
     }
-    const std::vector<std::string> statistics =
-        statistics_of(contents_, block.field, block.of_change);
     return read_map(
         answer.view(),
         {{"field", block.field.name},
          {"epoch", contents_.epoch},
          {"runs", contents_.manifest.size()},
-         {"statistics", statistics},
+         {"statistics", layers.statistics},
          {"dtype", estimator::name_of(block.field.precision)},
-         {"shape", {statistics.size(), planes_of(block.field).size(), block.steps, block.cells}}});
+         {"shape", {layers.statistics.size(), layers.planes.size(), block.steps, block.cells}}});
   } catch (const CorruptData& fault) {
     throw ApiError::bad_answer("/v1/maps", fault.what());
   }
 
-  void store(const Block& block, ByteView values) {
+  void store(const Block& block, const Layers& layers, ByteView values) {
     if (block.runs > 0) return write_runs(contents_, block, values, file_, &MapFile::write_kept);
     const size_t layer_bytes =
         block.steps * block.cells * estimator::value_bytes(block.field.precision);
-    for (const Variable& variable : kVariables) {
-      if (variable.of_change != block.of_change) continue;
-      const size_t count =
-          contents_.count(block.field, variable) / places_in(contents_.splits(block.field));
-      for (size_t i = 0; i < count; ++i) {
-        const size_t statistic =
-            first_of(variable.kind, contents_, block.field, block.of_change) + i;
-        const size_t layer =
-            statistic * planes_of(block.field).size() + static_cast<size_t>(variable.plane);
-        file_.write(block, variable, block.split * count + i, values.data() + layer * layer_bytes);
-      }
+    for (const auto& [variable, index, statistic, plane] : layers.maps) {
+      const size_t layer = statistic * layers.planes.size() + plane;
+      file_.write(block, variable, index, values.data() + layer * layer_bytes);
     }
   }
 
@@ -276,20 +295,19 @@ std::jthread keep_pinned(const study::StudyDirectory& directory, const nlohmann:
 
 void fetch_maps(const study::StudyDirectory& directory, const Contents& contents, MapFile& file,
                 const std::function<void(double)>& progress, const Hurry& hurry) {
-  BlockFetcher(contents, plan_blocks(contents, directory.layout(), file), file, progress, hurry)
-      .run(directory);
+  BlockFetcher(contents, plan_blocks(contents, file), file, progress, hurry).run(directory);
 }
 
 nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents,
                               const Hurry& hurry) {
-  const StudyInfo study_info(contents.study, directory.layout(), directory);
+  const StudyInfo study_info(contents.whole_study, directory.layout(), directory);
   const std::string target = fmt::format("/v1/accuracy?epoch={}", contents.epoch);
   return read_answer(target, text_of(BlockSource(directory, study_info, hurry).get(target).view()));
 }
 
 std::vector<MapErrors> fetch_errors(const study::StudyDirectory& directory,
                                     const Contents& contents, const Hurry& hurry) {
-  const StudyInfo study_info(contents.study, directory.layout(), directory);
+  const StudyInfo study_info(contents.whole_study, directory.layout(), directory);
   BlockSource source(directory, study_info, hurry);
   return survey_errors(contents, [&](const std::string& target) {
     return std::string(text_of(source.get(target).view()));

@@ -1,6 +1,9 @@
 #include "api/export/checked_chunks.h"
 
+#include <libdeflate.h>
+
 #include <algorithm>
+#include <memory>
 #include <numeric>
 
 #include "platform/base/errors.h"
@@ -12,6 +15,66 @@ constexpr uint16_t kWordsAtOnce = 256;  // whose weighted sum fits in 32 bits
 
 // Modulo 65,535, except that only 0 gives 0.
 uint64_t reduced(uint64_t sum) { return sum == 0 ? 0 : (sum - 1) % UINT16_MAX + 1; }
+
+// The bytes of each significance, in turn. What is left over stays at the end.
+void shuffle_bytes(ByteView from, size_t width, Bytes& to) {
+  const size_t count = from.size() / width;
+  to.assign(from.begin(), from.end());
+  for (size_t byte = 0; byte < width; ++byte) {
+    for (size_t i = 0; i < count; ++i) to[byte * count + i] = from[i * width + byte];
+  }
+}
+
+void deflate_bytes(ByteView from, Bytes& to) {
+  thread_local const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)>
+      compressor(libdeflate_alloc_compressor(kDeflateLevel), libdeflate_free_compressor);
+  QUORRA_CHECK(compressor);
+  to.resize(libdeflate_zlib_compress_bound(compressor.get(), from.size()));
+  to.resize(
+      libdeflate_zlib_compress(compressor.get(), from.data(), from.size(), to.data(), to.size()));
+}
+
+// A dataset's filters, in the order that this version of NetCDF has given them.
+class ChunkFilters {
+ public:
+  ChunkFilters(hid_t settings, size_t width) : width_(width) {
+    for (int i = 0; i < H5Pget_nfilters(settings); ++i)
+      filters_.push_back(
+          H5Pget_filter2(settings, i, nullptr, nullptr, nullptr, 0, nullptr, nullptr));
+  }
+
+  // The values are filled up to `bytes` with zeros. The result lasts until the next call.
+  ByteView apply(ByteView values, size_t bytes) {
+    // Dry chunks follow each other, and cost far less to compare than to deflate.
+    if (filters_.size() > 1 && values.size() == last_.size() &&
+        std::memcmp(values.data(), last_.data(), values.size()) == 0)
+      return stored_;
+    last_ = values;
+    stored_.assign(values.begin(), values.end());
+    stored_.resize(bytes);
+    for (const H5Z_filter_t filter : filters_) {
+      if (filter == H5Z_FILTER_FLETCHER32) {
+        const size_t size = stored_.size();
+        stored_.resize(size + size % 2);
+        const uint32_t sum = fletcher32(stored_);
+        stored_.resize(size + sizeof sum);
+        std::memcpy(&stored_[size], &sum, sizeof sum);
+        continue;
+      }
+      QUORRA_CHECK(filter == H5Z_FILTER_SHUFFLE || filter == H5Z_FILTER_DEFLATE);
+      filter == H5Z_FILTER_SHUFFLE ? shuffle_bytes(stored_, width_, spare_)
+                                   : deflate_bytes(stored_, spare_);
+      stored_.swap(spare_);
+    }
+    return stored_;
+  }
+
+ private:
+  const size_t width_;
+  std::vector<H5Z_filter_t> filters_;
+  ByteView last_;
+  Bytes stored_, spare_;
+};
 
 }  // namespace
 
@@ -42,7 +105,6 @@ bool write_checked_chunks(hid_t dataset, std::span<const size_t> start,
   const size_t last = start.size() - 1;
   std::vector<hsize_t> shape(start.size()), chunk(shape), at(shape);
   const Handle settings = H5Dget_create_plist(dataset);
-  QUORRA_CHECK(H5Pget_nfilters(settings) == 1);
   Handle::check(H5Pget_chunk(settings, int(chunk.size()), chunk.data()));
   Handle::check(H5Sget_simple_extent_dims(Handle(H5Dget_space(dataset)), shape.data(), nullptr));
   const size_t end = start[last] + count[last];
@@ -52,16 +114,13 @@ bool write_checked_chunks(hid_t dataset, std::span<const size_t> start,
 
   const size_t width = H5Tget_size(Handle(H5Dget_type(dataset))), bytes = chunk[last] * width;
   const size_t rows = std::reduce(count.begin(), count.end() - 1, size_t{1}, std::multiplies());
-  Bytes stored(bytes + sizeof(uint32_t));
+  ChunkFilters filters(settings, width);
   for (size_t row = 0; row < rows; ++row) {
     for (size_t axis = last, rest = row; axis-- > 0; rest /= count[axis])
       at[axis] = start[axis] + rest % count[axis];
     for (at[last] = start[last]; at[last] < end; at[last] += chunk[last]) {
       const size_t given = std::min<size_t>(bytes, (end - at[last]) * width);
-      std::memcpy(stored.data(), std::exchange(values, values + given), given);
-      std::memset(stored.data() + given, 0, bytes - given);
-      const uint32_t sum = fletcher32({stored.data(), bytes});
-      std::memcpy(stored.data() + bytes, &sum, sizeof sum);
+      const ByteView stored = filters.apply({std::exchange(values, values + given), given}, bytes);
       Handle::check(
           H5Dwrite_chunk(dataset, H5P_DEFAULT, 0, at.data(), stored.size(), stored.data()));
     }

@@ -9,12 +9,14 @@
 
 namespace quorra::api {
 
+constexpr int kDeflateLevel = 1;
+
 // As HDF5's filter has it. The size must be even.
 uint32_t fletcher32(ByteView bytes);
 
-// Writes a hyperslab of a dataset whose only filter is that one. Returns false, having done
-// nothing, unless it is made of whole chunks that lie along the last axis. Throws
-// std::runtime_error.
+// Writes a hyperslab of a dataset whose filters are that one, and perhaps shuffle and deflate.
+// Returns false, having done nothing, unless it is made of whole chunks that lie along the last
+// axis. Throws std::runtime_error.
 bool write_checked_chunks(hid_t dataset, std::span<const size_t> start,
                           std::span<const size_t> count, const std::byte* values);
 

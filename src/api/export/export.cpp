@@ -29,6 +29,7 @@ namespace fs = std::filesystem;
 // Raise it whenever the same study would be exported with other values, variables or labels. Every
 // older maps.nc is then out of date.
 constexpr std::string_view kContentsVersion = "v4-";
+constexpr uint64_t kBestDeflation = 200;  // of maps that are dry everywhere
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
 // lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
@@ -193,9 +194,13 @@ std::string meaning_of(const study::Study& study) {
 }
 
 // All that does not depend on the epoch.
-Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
-                       const ExportOptions& options, const Format& format) {
+Contents plan_contents(const study::StudyDirectory& directory, const study::Study& whole,
+                       const WindowedStudy& part, const ExportOptions& options,
+                       const Format& format) {
+  const study::Study& study = part.study;
   Contents contents = {.study = study,
+                       .windows = part.windows,
+                       .whole_study = whole,
                        .layout = directory.layout(),
                        .options = options,
                        .fields = choose_fields(study, options.fields),
@@ -277,7 +282,9 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
       study::study_of(published ? published->definition : directory.definition(), directory);
   const Format format = format_of(options);
   const bool as_xdmf = format.is_xdmf();
-  Contents contents = plan_contents(directory, study, options, format);
+  const WindowedStudy part =
+      cut_down_to_window(study, choose_fields(study, options.fields), options.window);
+  Contents contents = plan_contents(directory, study, part, options, format);
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
   const nlohmann::json snapshot = client.get("/v1/snapshot");
@@ -296,7 +303,9 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   snapshot.at("manifest").get_to(contents.manifest);
   contents.runs = RunOrder(contents.manifest);
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
-  make_room(arrays, format.has_maps() ? map_bytes(contents) : 0);
+  const bool is_deflated = format.create == create_netcdf && contents.has_footprints();
+  make_room(arrays,
+            format.has_maps() ? map_bytes(contents) / (is_deflated ? kBestDeflation : 1) : 0);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
   snapshot.at("uncounted_by_scenario").get_to(contents.uncounted_by_scenario);
@@ -321,7 +330,8 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
       directory, study, {contents.planned_runs, contents.failed, contents.uncounted_by_scenario},
       snapshot.value("epoch_bookmark", ""));
   if (options.fields.empty() && options.percentiles.empty() && !options.step &&
-      format.create == create_netcdf && !options.without_values && !contents.lacks_parameters) {
+      options.window.empty() && format.create == create_netcdf && !options.without_values &&
+      !contents.lacks_parameters) {
     contents.study_id = directory.id();
     contents.identity = identity;
     contents.basis = basis_of(study).dump();
@@ -353,7 +363,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   });
   const Draft draft(arrays,
                     is_maps_file(arrays, directory) ? study::mode_within(directory.path()) : 0644);
-  const auto file = with_only_chosen_maps(contents, format.create(draft.path(), contents));
+  const auto file = format.create(draft.path(), contents);
   if (contents.gauge_values) fetch_gauge_values(client, contents, *file);
   if (format.has_maps()) fetch_maps(directory, contents, *file, options.progress, hurry);
   const nlohmann::json accuracy = judged.get();
@@ -415,6 +425,13 @@ void check_options(const ExportOptions& options) {
             "XDMF's readers cut a file's name at a colon.\n  Choose a name without one.");
   refuse_if(options.each_run && format.has_maps(),
             "--each-run is for the gauges.\n  End the file's name in .csv.");
+  const std::vector<double>& window = options.window;
+  refuse_if(
+      !window.empty() && !(window.size() == 4 && window[0] <= window[2] && window[1] <= window[3]),
+      "--window takes four numbers: the least x and y, and then the greatest.\n  An example "
+      "is --window 3000,500,4000,1500.");
+  refuse_if(!window.empty() && !format.has_maps(),
+            "--window is for maps, and a CSV file has only the gauges.\n  Leave it out.");
   const double resolution = options.resolution.value_or(1);
   refuse_if(!(resolution > 0 && std::isfinite(resolution)),
             "--resolution must be a positive number: the width of a pixel.");
@@ -428,6 +445,8 @@ void check_options(const ExportOptions& options) {
 }
 
 Exported export_maps(const study::StudyDirectory& directory, const ExportOptions& options) try {
+  if (!options.window.empty() && is_maps_file(options.file, directory))
+    throw UserError("the study's own maps.nc holds every cell.\n  Give --window another file.");
   const Hurry hurry = [&options] { return !options.why_give_up().empty(); };
   ApiClient client(api_access(directory), kExportTimeout, hurry);
   while (true) {

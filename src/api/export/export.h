@@ -19,6 +19,7 @@ struct ExportOptions {
   bool for_gis = false;              // lays a NetCDF file out as a raster, or as UGRID
   std::optional<uint32_t> step;      // empty: all
   std::optional<double> resolution;  // of a GeoTIFF; empty: each cell is a pixel
+  std::vector<double> window;        // the least x and y, and the greatest; empty: all
   std::vector<double> levels;        // of outlines
   std::vector<std::string> fields;   // empty: all
   std::vector<std::string> maps;     // shell patterns for the names of flat maps; empty: all

@@ -18,11 +18,6 @@ bool matches(const std::string& pattern, const std::string& name) {
   return ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
 }
 
-bool is_chosen(const Contents& contents, const std::string& name) {
-  const auto names_it = [&](const std::string& pattern) { return matches(pattern, name); };
-  return contents.only_maps.empty() || std::ranges::any_of(contents.only_maps, names_it);
-}
-
 // Those that begin most like it. A study may have hundreds of maps.
 std::vector<std::string> nearest_to(const std::string& pattern, std::vector<std::string> names) {
   constexpr size_t kMostListed = 12;
@@ -33,28 +28,16 @@ std::vector<std::string> nearest_to(const std::string& pattern, std::vector<std:
   return names;
 }
 
-class ChosenMaps final : public MapFile {
- public:
-  ChosenMaps(const Contents& contents, std::unique_ptr<MapFile> file)
-      : contents_(contents), file_(std::move(file)) {}
-
-  void write(const Block& block, const Variable& variable, size_t index,
-             const std::byte* values) override {
-    if (is_chosen(contents_, flat_name(contents_, block.field, variable, index)))
-      file_->write(block, variable, index, values);
-  }
-  void close() override { file_->close(); }
-
- private:
-  const Contents& contents_;
-  const std::unique_ptr<MapFile> file_;
-};
-
 }  // namespace
 
 std::string flat_name(const Contents& contents, const study::FieldSpec& field,
                       const Variable& variable, size_t index) {
   return field.name + labels_at(contents.axes(field, variable), index) + variable.suffix;
+}
+
+bool is_chosen(const Contents& contents, const std::string& name) {
+  const auto names_it = [&](const std::string& pattern) { return matches(pattern, name); };
+  return contents.only_maps.empty() || std::ranges::any_of(contents.only_maps, names_it);
 }
 
 std::vector<FlatMap> flat_maps(const Contents& contents) {
@@ -95,12 +78,6 @@ void choose_maps(Contents& contents, const std::vector<std::string>& patterns) {
                     map.name, map.field.name));
   }
   std::erase_if(contents.fields, [&](const auto& field) { return !fields.contains(field.name); });
-}
-
-std::unique_ptr<MapFile> with_only_chosen_maps(const Contents& contents,
-                                               std::unique_ptr<MapFile> file) {
-  if (contents.only_maps.empty()) return file;
-  return std::make_unique<ChosenMaps>(contents, std::move(file));
 }
 
 void keep_fields_that_share_axes(Contents& contents, bool named) {

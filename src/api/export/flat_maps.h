@@ -34,9 +34,7 @@ std::vector<FlatMap> flat_maps(const Contents& contents);
 // Leaves only the maps whose names match one of these shell patterns, if there are any, and their
 // fields. Throws UserError if a pattern matches none, or two maps have one name.
 void choose_maps(Contents& contents, const std::vector<std::string>& patterns);
-// A file that passes no other map on to `file`.
-std::unique_ptr<MapFile> with_only_chosen_maps(const Contents& contents,
-                                               std::unique_ptr<MapFile> file);
+bool is_chosen(const Contents& contents, const std::string& name);
 
 // Leaves only the fields that can share a file with the first one on the study's own place, or else
 // with the first: those on its place, with either one step or the same steps. If the fields were

@@ -56,7 +56,7 @@ bool is_clockwise(const study::Mesh& mesh, std::span<const uint32_t> face) {
 class GisFile final : public NetcdfWriter {
  public:
   GisFile(const std::filesystem::path& path, const Contents& contents)
-      : NetcdfWriter(path, Checksums::kWithout),
+      : NetcdfWriter(path, Storage::kPlain),
         contents_(contents),
         spec_(*place_in(contents).mesh),
         system_(system_of(place_in(contents))),

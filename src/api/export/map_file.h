@@ -11,9 +11,11 @@
 
 #include "api/export/export.h"
 #include "api/export/run_order.h"
+#include "api/export/window.h"
 #include "estimator/questions.h"
 #include "estimator/weighting.h"
 #include "study/caveats.h"
+#include "study/footprint.h"
 #include "study/mesh/mesh.h"
 #include "study/sampling/table.h"
 #include "study/study.h"
@@ -151,7 +153,9 @@ inline std::string labels_at(const std::vector<Axis>& axes, size_t index) {
 
 // All that goes into a file, apart from the maps.
 struct Contents {
-  const study::Study& study;
+  const study::Study& study;  // as the file shows it, with its grids cut down to their `windows`
+  const std::vector<std::optional<Window>>& windows;  // by place
+  const study::Study& whole_study;
   const study::Layout& layout;
   const ExportOptions& options;
   std::vector<study::FieldSpec> fields;  // their thresholds include those that were asked for
@@ -252,6 +256,12 @@ struct Contents {
     if (variable.side && (variable.side == estimator::Side::kLow) != field.low_is_worse) return 0;
     return count(field, variable.kind) > 0 ? places_in(axes(field, variable)) : 0;
   }
+  // Whether runs leave most cells dry, so that a file is worth compressing.
+  bool has_footprints() const {
+    return std::ranges::any_of(fields, [&](const study::Field& field) {
+      return study::takes_footprints(layout, field.place);
+    });
+  }
   // How many of the field's steps in the study come before its first in the file.
   uint32_t steps_skipped(const study::Field& field) const {
     const auto whole = std::ranges::find(study.fields, field.name, &study::Field::name);
@@ -338,7 +348,7 @@ inline Facts facts_about(const Contents& contents) {
   return facts;
 }
 
-// Some steps of some cells of one field.
+// Some steps of some cells of one field. In a window they are whole rows, numbered as in the file.
 struct Block {
   study::FieldSpec field;
   size_t first_step = 0;

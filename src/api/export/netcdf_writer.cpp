@@ -7,7 +7,7 @@ namespace quorra::api {
 
 namespace {
 
-constexpr size_t kValuesPerChunk = 4096;
+constexpr size_t kValuesPerChunk = 4096, kValuesPerDeflatedChunk = 32 << 10;
 constexpr size_t kChunksFilledAtOnce = 32;
 
 // Chunks divide each axis evenly, since the last takes as much room as the others.
@@ -20,8 +20,7 @@ size_t chunk_length(size_t axis, size_t most) {
 
 // NetCDF crashes if HDF5 fails to close its file, as when NFS reports a spent quota only then. So
 // we hold a reference of our own, and close the file ourselves once NetCDF has let go of it.
-NetcdfWriter::NetcdfWriter(const std::filesystem::path& path, Checksums checksums)
-    : checksums_(checksums) {
+NetcdfWriter::NetcdfWriter(const std::filesystem::path& path, Storage storage) : storage_(storage) {
   const int status = nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_);
   check(status == EACCES ? NC_EHDFERR : status);  // NetCDF calls any failure of HDF5's that here
   std::vector<hid_t> files(std::max<ssize_t>(0, H5Fget_obj_count(H5F_OBJ_ALL, H5F_OBJ_FILE)));
@@ -36,8 +35,12 @@ NetcdfWriter::~NetcdfWriter() {
   if (hdf5_file_ >= 0) H5Fclose(hdf5_file_);
 }
 
+size_t NetcdfWriter::values_per_chunk() const {
+  return storage_ == Storage::kDeflated ? kValuesPerDeflatedChunk : kValuesPerChunk;
+}
+
 size_t NetcdfWriter::chunk_cells(size_t all_cells) const {
-  return checksums_ == Checksums::kWith ? chunk_length(all_cells, kValuesPerChunk) : 1;
+  return storage_ != Storage::kPlain ? chunk_length(all_cells, values_per_chunk()) : 1;
 }
 
 void NetcdfWriter::close() {
@@ -70,7 +73,7 @@ int NetcdfWriter::define(const std::string& name, nc_type type,
   }
   int variable = 0;
   check(nc_def_var(id_, name.c_str(), type, ids.size(), ids.data(), &variable));
-  if (checksums_ == Checksums::kWith && type != NC_STRING && !ids.empty())
+  if (storage_ != Storage::kPlain && type != NC_STRING && !ids.empty())
     add_checksums(variable, ids);
   put_text(variable, "long_name", meaning);
   put_text(variable, "units", units);
@@ -80,7 +83,7 @@ int NetcdfWriter::define(const std::string& name, nc_type type,
 // Each chunk has one. Chunks are small, since all of one is read to get any value in it.
 void NetcdfWriter::add_checksums(int variable, const std::vector<int>& dimensions) {
   std::vector<size_t> chunk(dimensions.size());
-  size_t room = kValuesPerChunk;
+  size_t room = values_per_chunk();
   for (size_t axis = chunk.size(); axis-- > 0; room /= chunk[axis]) {
     size_t size = 0;
     check(nc_inq_dimlen(id_, dimensions[axis], &size));
@@ -88,7 +91,11 @@ void NetcdfWriter::add_checksums(int variable, const std::vector<int>& dimension
   }
   check(nc_def_var_chunking(id_, variable, NC_CHUNKED, chunk.data()));
   check(nc_def_var_fletcher32(id_, variable, NC_FLETCHER32));
-  check(nc_set_var_chunk_cache(id_, variable, 4 * kValuesPerChunk * sizeof(double), 31, 1));
+  if (storage_ == Storage::kDeflated) {
+    // Shuffling suits ids and positions. In a map, it would only spread the few wet values out.
+    check(nc_def_var_deflate(id_, variable, dimensions.size() == 1, true, kDeflateLevel));
+  }
+  check(nc_set_var_chunk_cache(id_, variable, 4 * values_per_chunk() * sizeof(double), 31, 1));
 }
 
 int NetcdfWriter::define_axis(const std::string& name, size_t size, nc_type type,
@@ -99,7 +106,7 @@ int NetcdfWriter::define_axis(const std::string& name, size_t size, nc_type type
 
 void NetcdfWriter::put_values(int variable, const std::vector<size_t>& start,
                               const std::vector<size_t>& count, const void* values) {
-  if (checksums_ == Checksums::kWith) {
+  if (storage_ != Storage::kPlain) {
     if (const int status = nc_enddef(id_); status != NC_ENOTINDEFINE) check(status);
     std::array<char, NC_MAX_NAME + 1> name = {};
     check(nc_inq_varname(id_, variable, name.data()));
@@ -112,7 +119,7 @@ void NetcdfWriter::put_values(int variable, const std::vector<size_t>& start,
 void NetcdfWriter::fill(int variable, size_t size, const std::function<double(size_t)>& value_at) {
   nc_type type = NC_NAT;
   check(nc_inq_vartype(id_, variable, &type));
-  const size_t at_once = kChunksFilledAtOnce * chunk_length(size, kValuesPerChunk);
+  const size_t at_once = kChunksFilledAtOnce * chunk_length(size, values_per_chunk());
   for (size_t first = 0; first < size; first += at_once) {
     const size_t count = std::min(at_once, size - first);
     std::vector<double> values(count);

@@ -14,9 +14,12 @@ class NetcdfWriter : public MapFile {
   void close() override;
 
  protected:
-  // With checksums, a reader gets an error instead of numbers that have been damaged.
-  enum class Checksums : uint8_t { kWithout, kWith };
-  NetcdfWriter(const std::filesystem::path& path, Checksums checksums);
+  enum class Storage : uint8_t {
+    kPlain,
+    kChecked,   // a reader gets an error instead of numbers that have been damaged
+    kDeflated,  // and compressed as well
+  };
+  NetcdfWriter(const std::filesystem::path& path, Storage storage);
 
   static void check(int status);
   static nc_type type_of(const study::FieldSpec& field) {
@@ -47,6 +50,7 @@ class NetcdfWriter : public MapFile {
                   const std::string& steps);
 
  private:
+  size_t values_per_chunk() const;
   void add_checksums(int variable, const std::vector<int>& dimensions);
   void put_identity(const Contents& contents);
   void put_scenarios(const Contents& contents);
@@ -55,7 +59,7 @@ class NetcdfWriter : public MapFile {
   void put_runs(const std::string& prefix, const char* meaning, const char* noun,
                 const std::vector<RunId>& ids, const study::ParameterTable& table);
 
-  const Checksums checksums_;
+  const Storage storage_;
   const Contents* contents_ = nullptr;
   int id_ = -1;
   int64_t hdf5_file_ = -1;

@@ -98,7 +98,7 @@ const std::vector<Route> kRoutes = {
      answer_query<gauge_query>},
     {"GET",
      "/v1/values/",
-     {"runs", "steps", "cells", "epoch", "weights_digest"},
+     {"runs", "steps", "cells", "box", "epoch", "weights_digest"},
      answer_query<values_query>},
     {"GET",
      "/v1/weights",

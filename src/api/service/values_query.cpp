@@ -23,10 +23,10 @@ class ValuesQuery final : public Query {
         field_(layout_.fields[index_]),
         width_(value_bytes(field_.precision)),
         selection_(parse_selection(study_info, field_, call)),
-        cells_(selection_.rows.at(0)),
+        cells_(selection_.cells()),
         runs_text_(call.text("runs")) {
     if (field_.keep_values) return;
-    if (cells_.count == 1 && std::ranges::binary_search(field_.gauges, cells_.first)) return;
+    if (cells_ == 1 && std::ranges::binary_search(field_.gauges, selection_.rows[0].first)) return;
     throw http::Error(404, fmt::format("{} does not keep its values. Only its gauges do: ask for "
                                        "one of those, or see keep_values in the study file.",
                                        field_.name));
@@ -36,7 +36,7 @@ class ValuesQuery final : public Query {
 
   size_t memory(const Snapshot& snapshot) const override {
     const uint64_t runs = runs_in(snapshot).count, steps = selection_.steps.size();
-    const double bytes = 1.0 * runs * steps * cells_.count * width_;
+    const double bytes = 1.0 * runs * steps * cells_ * width_;
     if (bytes > kMostAnswerBytes) {
       throw http::Error(413, "that is too much for one answer. Ask for fewer runs or cells.");
     }
@@ -52,34 +52,17 @@ class ValuesQuery final : public Query {
                    {"dtype", estimator::name_of(field_.precision)},
                    {"run_ids", std::vector(ids.begin(), ids.end())},
                    {"steps", selection_.steps},
-                   {"shape", {runs.count, steps, cells_.count}}});
+                   {"shape", {runs.count, steps, cells_}}});
     add_run_scenario(layout_.scenarios, ids, header);
     const Bytes head = http::frame_header(header);
-    body_ = Buffer::allocate(head.size() + runs.count * steps * cells_.count * width_);
+    body_ = Buffer::allocate(head.size() + runs.count * steps * cells_ * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
     withdrawn_ = withdrawn_places(*snapshot.weights, field_, ids);
 
-    std::vector<wire::Read> parts;
-    const study::Place& place = layout_.place_of(index_);
     if (!field_.keep_values) return plan_for_gauge(runs, snapshot.manifest);
-    for (uint64_t done = 0, cells; done < cells_.count && steps > 0; done += cells) {
-      const uint64_t first = cells_.at(done);
-      const ShardId shard = place.shard_of(first);
-      cells = std::min(cells_.count - done,
-                       (place.first_cell(shard + 1) - first - 1) / cells_.stride + 1);
-      const uint64_t spanned = (cells - 1) * cells_.stride + study::kWindowSeries;
-      const uint64_t at_once =
-          kPartBytes / std::min(spanned * steps * width_, layout_.kept_bytes({shard, shard + 1})) +
-          1;
-      for (uint64_t run = 0; run < runs.count; run += at_once) {
-        const wire::KeptRange range{uint32_t(runs.at(run)),
-                                    uint32_t(std::min(at_once, runs.count - run)), first,
-                                    uint32_t(cells), uint32_t(cells_.stride)};
-        parts.push_back(
-            {.shard = shard, .field = index_, .steps = selection_.steps, .values = range});
-        targets_.push_back({range, run, done});
-      }
-    }
+    std::vector<wire::Read> parts;
+    for (size_t row = 0; row < selection_.rows.size() && steps > 0; ++row)
+      plan_row(selection_.rows[row], row * selection_.rows[row].count, runs, parts);
     return parts;
   }
 
@@ -92,7 +75,7 @@ class ValuesQuery final : public Query {
     if (answer.size() != range.runs * bytes) throw CorruptData("kept values have the wrong size");
     for (size_t run = 0; run < range.runs; ++run) {
       const size_t row = (first_run + run) * selection_.steps.size() + step_index;
-      std::byte* to = values_ + (row * cells_.count + position) * width_;
+      std::byte* to = values_ + (row * cells_ + position) * width_;
       std::memcpy(to, &answer[run * bytes], bytes);
       absence_.show({to, bytes});
     }
@@ -100,7 +83,7 @@ class ValuesQuery final : public Query {
 
   // Whatever a reader works out from the values must lack the runs that the maps lack.
   Buffer finish() override {
-    const size_t run_bytes = selection_.steps.size() * cells_.count * width_;
+    const size_t run_bytes = selection_.steps.size() * cells_ * width_;
     for (const size_t run : withdrawn_) {
       for (size_t at = 0; at < run_bytes; at += width_) put(NAN, values_ + run * run_bytes + at);
     }
@@ -115,10 +98,34 @@ class ValuesQuery final : public Query {
     uint64_t position;
   };
 
+  // `position` is that of the row's first cell, among those that were asked for.
+  void plan_row(Range row, uint64_t position, Range runs, std::vector<wire::Read>& parts) {
+    const study::Place& place = layout_.place_of(index_);
+    for (uint64_t done = 0, cells; done < row.count; done += cells) {
+      const uint64_t first = row.at(done);
+      const ShardId shard = place.shard_of(first);
+      cells =
+          std::min(row.count - done, (place.first_cell(shard + 1) - first - 1) / row.stride + 1);
+      const uint64_t spanned = (cells - 1) * row.stride + study::kWindowSeries;
+      const uint64_t at_once = kPartBytes / std::min(spanned * selection_.steps.size() * width_,
+                                                     layout_.kept_bytes({shard, shard + 1})) +
+                               1;
+      for (uint64_t run = 0; run < runs.count; run += at_once) {
+        const wire::KeptRange range{uint32_t(runs.at(run)),
+                                    uint32_t(std::min(at_once, runs.count - run)), first,
+                                    uint32_t(cells), uint32_t(row.stride)};
+        parts.push_back(
+            {.shard = shard, .field = index_, .steps = selection_.steps, .values = range});
+        targets_.push_back({range, run, position + done});
+      }
+    }
+  }
+
   // A gauge's values are in its estimator, which gives those of all a scenario's runs.
   std::vector<wire::Read> plan_for_gauge(Range runs, std::span<const RunId> manifest) {
     std::vector<wire::Read> parts;
     if (runs.count == 0) return parts;
+    const uint64_t cell = selection_.rows[0].first;
     gauge_.runs = runs;
     gauge_.places.resize(layout_.scenarios.count());
     for (uint32_t place = 0; const RunId run : manifest)
@@ -128,9 +135,9 @@ class ValuesQuery final : public Query {
       for (size_t i = 0; i < selection_.steps.size(); ++i) {
         if (i % steps_in_part == 0) {
           gauge_.parts.emplace_back(scenario, i);
-          parts.push_back({.shard = layout_.place_of(index_).shard_of(cells_.first),
+          parts.push_back({.shard = layout_.place_of(index_).shard_of(cell),
                            .field = index_,
-                           .question = estimator::KeptQuestion{cells_.first, cells_.first + 1},
+                           .question = estimator::KeptQuestion{cell, cell + 1},
                            .scenario = scenario});
         }
         parts.back().steps.push_back(selection_.steps[i]);
@@ -172,7 +179,7 @@ class ValuesQuery final : public Query {
   const study::Absence absence_{layout_, field_};
   const size_t width_;
   const Selection selection_;
-  const Range cells_;
+  const uint64_t cells_;
   const std::optional<std::string> runs_text_;
   Buffer body_;
   std::byte* values_ = nullptr;
