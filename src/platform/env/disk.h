@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <stdexcept>
@@ -35,6 +36,8 @@ class Unreadable : public CorruptData {
 // removed.
 class File {
  public:
+  static constexpr size_t kReadableBeyond = 128;
+
   virtual ~File() = default;
 
   virtual uint64_t size() const = 0;
@@ -48,6 +51,12 @@ class File {
   // A hint that these bytes will soon be read, so that many small reads can wait for the medium
   // together. It does not wait, and never fails.
   virtual void expect(uint64_t /*offset*/, uint64_t /*bytes*/) const {}
+  // Lets larger reads, of any files, wait for the medium together. The same thread later calls the
+  // result, which gives the bytes, with kReadableBeyond more that may be loaded. If it gives none,
+  // or is itself null, then read() gets them, or tells why it cannot. It may wait, but never fails.
+  virtual std::function<Buffer()> read_later(uint64_t /*offset*/, size_t /*bytes*/) const {
+    return nullptr;
+  }
   virtual void append(std::span<const ByteView> pieces) = 0;
   // Sets room aside for so many more bytes, if the file system can, so that nobody else can take
   // it. The file's size does not change. Throws DiskFull.

@@ -33,6 +33,11 @@ class FilePool::Handle final : public File {
   } catch (const std::runtime_error&) {
     return;  // the read will tell why
   }
+  std::function<Buffer()> read_later(uint64_t offset, size_t bytes) const override try {
+    return opened()->read_later(offset, bytes);
+  } catch (const std::runtime_error&) {
+    return nullptr;  // likewise
+  }
   void reserve(uint64_t bytes) override { present()->reserve(bytes); }
   void append(std::span<const ByteView> pieces) override { for_writing()->append(pieces); }
   void overwrite(uint64_t offset, ByteView bytes) override {

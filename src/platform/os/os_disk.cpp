@@ -155,6 +155,9 @@ class FencedFile final : public File {
   uint64_t version() const override { return file_->version(); }
   void read(uint64_t offset, MutableBytes out) const override { file_->read(offset, out); }
   void expect(uint64_t offset, uint64_t bytes) const override { file_->expect(offset, bytes); }
+  std::function<Buffer()> read_later(uint64_t offset, size_t bytes) const override {
+    return file_->read_later(offset, bytes);
+  }
   void drop_cache() override { file_->drop_cache(); }
 
   void append(std::span<const ByteView> pieces) override {

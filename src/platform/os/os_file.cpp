@@ -13,6 +13,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
+#include "platform/os/direct_reads.h"
 #include "platform/os/files.h"
 
 namespace quorra::inline platform {
@@ -21,6 +22,7 @@ namespace {
 // Large transfers bypass the page cache, which costs more than a copy does, and whose backlog of
 // dirty pages would hold up small syncs (journal/disk-path.md). They go in whole blocks.
 constexpr size_t kDirectReadFrom = 64 << 10;
+constexpr size_t kQueuedReadFrom = 16 << 10;  // since these share the cost of waiting
 constexpr size_t kDirectWriteFrom = 128 << 10;
 
 std::atomic<uint64_t> bytes_read = 0;
@@ -132,6 +134,16 @@ class OsFile final : public File {
       posix_fadvise(file_.get(), offset, bytes, POSIX_FADV_WILLNEED);
   }
 
+  std::function<Buffer()> read_later(uint64_t offset, size_t bytes) const override {
+    std::shared_ptr<const Descriptor> direct = bytes >= kQueuedReadFrom ? shared_direct() : nullptr;
+    if (!direct || !*direct) return nullptr;
+    return [take = queue_direct_read(std::move(direct), offset, bytes)] {
+      Buffer got = take();
+      bytes_read.fetch_add(got.size(), std::memory_order_relaxed);
+      return got;
+    };
+  }
+
   void append(std::span<const ByteView> pieces) override {
     PieceReader source(pieces);
     uint64_t end = size();
@@ -177,6 +189,14 @@ class OsFile final : public File {
     return Descriptor(open(self.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
   }
 
+  // It stays open only while reads are queued for it.
+  std::shared_ptr<const Descriptor> shared_direct() const {
+    const std::lock_guard lock(direct_mutex_);
+    std::shared_ptr<const Descriptor> direct = direct_.lock();
+    if (!direct) direct_ = direct = std::make_shared<Descriptor>(open_direct());
+    return direct;
+  }
+
   // Like pread(), but 0 need not mean the file's end.
   static ssize_t read_direct(const Descriptor& direct, uint64_t offset, MutableBytes out) {
     if (offset % kDiskBlock == 0 && is_aligned(out.data()) && out.size() >= kDiskBlock) {
@@ -215,6 +235,8 @@ class OsFile final : public File {
 
   const Descriptor file_;
   const std::filesystem::path path_;
+  mutable std::mutex direct_mutex_;
+  mutable std::weak_ptr<const Descriptor> direct_;
   std::mutex sync_mutex_;
   int failure_ = 0;
 };

@@ -11,6 +11,7 @@ namespace binned = estimator::binned;
 static_assert(binned::kReadSlack <= StoredSegment::kSlack);
 
 constexpr uint32_t kWindowOfIds = 0, kWindowOfFirstStrip = 1;
+constexpr uint64_t kSummaryBytesAtOnce = 2 << 20;
 
 // Each batch takes a read of every record, and each of those should be worth the disk's while.
 uint64_t batch_bytes(size_t records) {
@@ -203,7 +204,7 @@ void BinnedScan::read_ids(uint32_t runs) {
   for (const WindowScan::Piece& piece : windows_.next()) {
     const StoredBlock& block = *piece.block;
     condemning(*block.segment, [&] {
-      for_each_wet_run(piece.contents.view(), block.runs, [&](uint32_t, ByteView entry) {
+      for_each_wet_run(piece.contents, block.runs, [&](uint32_t, ByteView entry) {
         const auto id = decode<RunId>(entry);
         if (!scenarios_.assigned.empty() && id >= scenarios_.assigned.size())
           throw CorruptData("a record has a run that is in no scenario");
@@ -234,26 +235,45 @@ void BinnedScan::next() {
   strips_ = strips_.subspan(1);
   wet_.clear();
   codes_.clear();
-  for (const WindowScan::Piece& piece : windows_.next()) {
+  windows_.next([&](const WindowScan::Piece& piece) {
     const StoredBlock& block = *piece.block;
     condemning(*block.segment, [&] {
-      for_each_wet_run(piece.contents.view(), block.runs, [&](uint32_t run, ByteView entry) {
+      for_each_wet_run(piece.contents, block.runs, [&](uint32_t run, ByteView entry) {
         const uint32_t in_log = block.first_run + run - counted_;
         wet_.push_back({logged_.empty() ? Logged{0, in_log} : logged_[in_log], block.segment});
         split_entry(entry, layers_, codes_);
       });
     });
-  }
+  });
 }
 
+// The next strips will be asked about the same layers, so theirs are read at the same time.
 std::vector<Buffer> BinnedScan::read_summaries(uint32_t scenario, uint32_t first_layer,
                                                uint32_t end_layer) {
-  const size_t first =
-      first_section_ + 1 + (size_t{strip_} * scenarios_.count() + scenario) * layers_ + first_layer;
-  const auto extents = std::span(files_.checkpoint()).subspan(first, end_layer - first_layer);
-  if (std::ranges::all_of(extents, [](const auto& extent) { return extent.section.bytes == 0; }))
-    return {};
-  return checkpoint_->read(extents);
+  const auto extents_of = [&](uint32_t strip) {
+    const size_t first = first_section_ + 1 +
+                         (size_t{strip} * scenarios_.count() + scenario) * layers_ + first_layer;
+    return std::span(files_.checkpoint()).subspan(first, end_layer - first_layer);
+  };
+  const auto bytes_of = [](std::span<const StoredSegment::Extent> extents) {
+    uint64_t bytes = 0;
+    for (const auto& extent : extents) bytes += extent.section.bytes;
+    return bytes;
+  };
+  const auto own = extents_of(strip_);
+  if (bytes_of(own) == 0) return {};
+  auto ahead = summaries_ahead_.extract({own.data(), own.size()});
+  if (ahead) return checkpoint_->sections_in(own, ahead.mapped()());
+  const StoredSegment::Later stretch = checkpoint_->read_later(own);
+  uint64_t bytes = bytes_of(own);
+  for (const uint32_t strip : strips_) {
+    const auto extents = extents_of(strip);
+    bytes += bytes_of(extents);
+    if (bytes > kSummaryBytesAtOnce / scenarios_.count()) break;
+    if (bytes_of(extents) > 0)
+      summaries_ahead_[{extents.data(), extents.size()}] = checkpoint_->read_later(extents);
+  }
+  return checkpoint_->sections_in(own, stretch());
 }
 
 void BinnedScan::with_history(uint32_t scenario, uint32_t first_layer, binned::StepSet steps,

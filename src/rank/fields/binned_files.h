@@ -8,6 +8,8 @@
 // rest are its summaries, as [strip][scenario][layer].
 #pragma once
 
+#include <map>
+
 #include "estimator/binned/summaries.h"
 #include "rank/fields/window_blocks.h"
 #include "rank/shard_arithmetic.h"
@@ -85,6 +87,8 @@ class BinnedScan {
   WindowScan windows_;
   std::span<const uint32_t> strips_;  // those that are still to come
   uint32_t strip_ = 0;
+  // By the first of their extents, and how many those are.
+  std::map<std::pair<const StoredSegment::Extent*, size_t>, StoredSegment::Later> summaries_ahead_;
   std::vector<Wet> wet_;
   std::vector<ByteView> codes_;  // [index in wet_][layer]
   std::vector<estimator::binned::History::WetRun> wet_runs_;

@@ -43,8 +43,7 @@ class KeptScan {
         const uint32_t run = block.first_run + in_block;
         if (run >= block.first_wanted && run < end_run_) visit(*block.segment, run, entry);
       };
-      blaming(*block.segment,
-              [&] { for_each_wet_run(piece.contents.view(), block.runs, visit_run); });
+      blaming(*block.segment, [&] { for_each_wet_run(piece.contents, block.runs, visit_run); });
     }
   }
 

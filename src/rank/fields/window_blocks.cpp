@@ -29,6 +29,19 @@ void for_each_stretch(std::span<const StoredSegment::Extent> rest, auto visit) {
   }
 }
 
+// Where `window` is among `windows`, at `from` or later. That is usually at `from` itself.
+size_t place_of(uint32_t window, std::span<const uint32_t> windows, size_t from) {
+  if (from < windows.size() && windows[from] >= window) return from;
+  return std::ranges::lower_bound(windows.subspan(from), window) - windows.begin();
+}
+
+// The disk has put them in memory, and they are too short for the processor to see them coming.
+void prefetch(ByteView bytes) {
+  constexpr size_t kMost = 4 << 10;
+  for (size_t at = 0; at < std::min(bytes.size(), kMost); at += kCacheLine)
+    __builtin_prefetch(&bytes[at], 0, 2);
+}
+
 }  // namespace
 
 void put_entry(uint32_t runs_passed_over, ByteView entry, Bytes& out) {
@@ -69,10 +82,13 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
     const ByteView directory = start.view().subspan(kHeadBytes, head.bytes);
     head.verify(directory);
     uint32_t least = 0;
+    size_t place = 0;
     for (const auto& [window, section] : decode<std::vector<DirectoryRow>>(directory)) {
       if (window < least || window >= most_windows || offset + section.bytes > size)
         throw CorruptData("a block has an impossible window");
-      if (std::ranges::binary_search(wanted, window)) {
+      place = place_of(window, wanted, place);
+      if (place < wanted.size() && wanted[place] == window) {
+        ++place;
         windows.push_back(window);
         extents.push_back({section, whole.offset + offset});
       }
@@ -80,26 +96,6 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
       offset += section.bytes;
     }
   });
-}
-
-std::vector<Buffer> StoredBlock::read_unchecked(size_t first, size_t end) const {
-  std::vector<Buffer> contents;
-  for_each_stretch(std::span(extents).subspan(first, end - first), [&](auto stretch) {
-    std::ranges::move(segment->read_unchecked(stretch), std::back_inserter(contents));
-  });
-  return contents;
-}
-
-void StoredBlock::expect(size_t first, size_t end) const {
-  for_each_stretch(std::span(extents).subspan(first, end - first), [&](auto stretch) {
-    const uint64_t start = stretch.front().offset;
-    segment->expect(start, stretch.back().offset + stretch.back().section.bytes - start);
-  });
-}
-
-Buffer StoredBlock::checked(size_t index, Buffer stored) const {
-  blaming(*segment, [&] { extents[index].section.verify(stored.view()); });
-  return convert ? convert(windows[index], stored.view()) : std::move(stored);
 }
 
 void BlockWriter::add(uint32_t window, uint32_t run, ByteView entry) {
@@ -113,13 +109,15 @@ void BlockWriter::add(uint32_t window, uint32_t run, ByteView entry) {
 }
 
 void BlockWriter::add_block(const StoredBlock& block) {
-  const std::vector<Buffer> stored = block.read_unchecked(0, block.windows.size());
-  blaming(*block.segment, [&] {
-    for (size_t i = 0; i < stored.size(); ++i) {
-      for_each_wet_run(block.checked(i, stored[i]).view(), block.runs,
-                       [&](uint32_t run, ByteView entry) { add(block.windows[i], run, entry); });
-    }
-  });
+  WindowScan scan({block}, block.windows, UINT64_MAX);
+  for (const uint32_t window : block.windows) {
+    scan.next([&](const WindowScan::Piece& piece) {
+      blaming(*block.segment, [&] {
+        for_each_wet_run(piece.contents, block.runs,
+                         [&](uint32_t run, ByteView entry) { add(window, run, entry); });
+      });
+    });
+  }
   runs_ += block.runs;
 }
 
@@ -141,13 +139,11 @@ WindowScan::WindowScan(std::vector<StoredBlock> blocks, std::vector<uint32_t> wi
       bytes_(windows_.size()),
       batch_bytes_(batch_bytes) {
   for (const StoredBlock& block : blocks_) {
-    for (size_t i = 0; i < block.windows.size(); ++i)
-      bytes_[place_of(block.windows[i])] += block.extents[i].section.bytes;
+    for (size_t i = 0, place = 0; i < block.windows.size(); ++i, ++place) {
+      place = place_of(block.windows[i], windows_, place);
+      bytes_[place] += block.extents[i].section.bytes;
+    }
   }
-}
-
-size_t WindowScan::place_of(uint32_t window) const {
-  return std::ranges::lower_bound(windows_, window) - windows_.begin();
 }
 
 void WindowScan::read_batch() {
@@ -157,29 +153,48 @@ void WindowScan::read_batch() {
     if (bytes > batch_bytes_) break;
   }
   batch_start_ = next_;
-  pieces_.assign(end - next_, {});
-  const auto places_in = [&](const StoredBlock& block) -> std::pair<size_t, size_t> {
-    const auto& own = block.windows;
-    return {std::ranges::lower_bound(own, windows_[next_]) - own.begin(),
-            std::ranges::upper_bound(own, windows_[end - 1]) - own.begin()};
+  memory_.clear();
+  pieces_.resize(end - next_);
+  for (std::vector<Piece>& pieces : pieces_) pieces.clear();
+
+  struct Stretch {
+    const StoredBlock* block;
+    std::span<const StoredSegment::Extent> extents;
+    StoredSegment::Later bytes;
   };
-  for (const StoredBlock& block : blocks_)
-    block.expect(places_in(block).first, places_in(block).second);
+  std::vector<Stretch> stretches;
   for (const StoredBlock& block : blocks_) {
-    auto [i, last] = places_in(block);
-    for (Buffer& stored : block.read_unchecked(i, last)) {
-      pieces_[place_of(block.windows[i]) - batch_start_].push_back({&block, std::move(stored), i});
-      ++i;
+    const size_t first = place_of(windows_[next_], block.windows, 0);
+    const size_t count = place_of(windows_[end - 1] + 1, block.windows, first) - first;
+    for_each_stretch(std::span(block.extents).subspan(first, count), [&](auto extents) {
+      stretches.push_back({&block, extents, block.segment->read_later(extents)});
+    });
+  }
+  for (const auto& [block, extents, bytes] : stretches) {
+    const ByteView all = memory_.emplace_back(bytes()).view();
+    const uint32_t* window = &block->windows[extents.data() - block->extents.data()];
+    for (size_t place = next_; const auto& [section, offset] : extents) {
+      place = place_of(*window++, windows_, place);
+      pieces_[place++ - batch_start_].push_back(
+          {block, all.subspan(offset - extents.front().offset, section.bytes), section.checksum});
     }
   }
 }
 
-std::span<const WindowScan::Piece> WindowScan::next() {
+std::span<const WindowScan::Piece> WindowScan::next(
+    const std::function<void(const Piece&)>& visit) {
   QUORRA_CHECK(next_ < windows_.size());
   if (next_ == batch_start_ + pieces_.size()) read_batch();
+  const uint32_t window = windows_[next_];
   const std::span<Piece> pieces = pieces_[next_++ - batch_start_];
-  for (auto& [block, contents, index] : pieces)
-    contents = block->checked(index, std::move(contents));
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    if (i + 1 < pieces.size()) prefetch(pieces[i + 1].contents);
+    auto& [block, contents, checksum] = pieces[i];
+    const Section section{static_cast<uint32_t>(contents.size()), checksum};
+    blaming(*block->segment, [&section, stored = contents] { section.verify(stored); });
+    if (block->convert) contents = memory_.emplace_back(block->convert(window, contents)).view();
+    if (visit) visit(pieces[i]);
+  }
   return pieces;
 }
 

@@ -43,12 +43,6 @@ struct StoredBlock {
   // Finds those of `wanted`, which ascend, in the directory of the block at `whole`.
   void list(const StoredSegment::Extent& whole, uint32_t most_windows,
             std::span<const uint32_t> wanted);
-  // The stored bytes of windows[first] and those after it, up to windows[end].
-  std::vector<Buffer> read_unchecked(size_t first, size_t end) const;
-  // Says that those will be read.
-  void expect(size_t first, size_t end) const;
-  // Turns those of windows[index] into its contents. That also brings them into the cache.
-  Buffer checked(size_t index, Buffer stored) const;
 
   const StoredSegment* segment = nullptr;
   uint32_t first_run = 0;  // a place in the manifest
@@ -95,8 +89,8 @@ class WindowScan {
   // One block's part of a window.
   struct Piece {
     const StoredBlock* block;
-    Buffer contents;
-    size_t index;  // in the block's windows
+    ByteView contents;
+    uint64_t checksum;  // of what is stored
   };
 
   WindowScan() = default;
@@ -104,10 +98,10 @@ class WindowScan {
   WindowScan(std::vector<StoredBlock> blocks, std::vector<uint32_t> windows, uint64_t batch_bytes);
 
   // The pieces of the next window, in the order of the blocks. They last until the next call.
-  std::span<const Piece> next();
+  // Each is also given to any `visit` as soon as it has been checked, while it is in the cache.
+  std::span<const Piece> next(const std::function<void(const Piece&)>& visit = nullptr);
 
  private:
-  size_t place_of(uint32_t window) const;  // in windows_
   void read_batch();
 
   std::vector<StoredBlock> blocks_;
@@ -116,6 +110,7 @@ class WindowScan {
   uint64_t batch_bytes_ = 0;
   size_t next_ = 0, batch_start_ = 0;       // in windows_
   std::vector<std::vector<Piece>> pieces_;  // of each window of the batch
+  std::vector<Buffer> memory_;              // that they lie in
 };
 
 // Does some work on a segment's contents, and sets it as damaged if that throws CorruptData.

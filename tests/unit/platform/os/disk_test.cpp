@@ -78,6 +78,39 @@ TEST_F(RealDisk, KeepsAppendsOfAnyShape) {
   EXPECT_TRUE(contents(*disk->open("log")) == text_of(source));
 }
 
+TEST_F(RealDisk, ReadsThatWaitTogetherGiveTheirOwnBytesOrLeaveThemToAPlainRead) {
+  Bytes source(1'000'001);
+  fill_random(source);
+  std::vector<std::shared_ptr<File>> files;
+  for (size_t i = 0; i < 3; ++i) {
+    files.emplace_back(disk->create(std::to_string(i)))
+        ->append(std::vector{ByteView(source).subspan(i)});
+    files.back()->sync();
+  }
+  std::mt19937 random(1);
+  std::vector<std::pair<ByteView, std::function<Buffer()>>> reads;
+  for (size_t i = 0; i < 200; ++i) {
+    const ByteView whole = ByteView(source).subspan(i % 3);
+    const size_t bytes = 1 + random() % (i < 100 ? 40'000 : 400'000);
+    const size_t offset = i % 10 == 0 ? whole.size() - bytes : random() % (whole.size() - bytes);
+    auto later = files[i % 3]->read_later(offset, bytes);
+    if (later && i % 7 != 0) reads.emplace_back(whole.subspan(offset, bytes), std::move(later));
+  }
+  const auto past_the_end = files[0]->read_later(source.size() - 20'000, 20'001);
+  files.clear();
+  disk->remove("1");
+  std::ranges::shuffle(reads, random);
+  size_t given = 0;
+  for (const auto& [expected, later] : reads) {
+    const Buffer got = later();
+    given += !got.empty();
+    EXPECT_TRUE(got.empty() || text_of(got.view()) == text_of(expected));
+  }
+  if (given == 0) GTEST_SKIP() << "this system cannot queue direct reads";
+  EXPECT_EQ(given, reads.size());
+  EXPECT_TRUE(past_the_end().empty());
+}
+
 TEST_F(RealDisk, KeepsAppendsThatAreMostlyAlignedBlocks) {
   const Buffer source = Buffer::allocate(4 << 20);
   fill_random(source.writable());
