@@ -1,43 +1,43 @@
-// The reads that wait for a thread. A first map of a binned field, or an export, may keep the
-// threads busy for seconds, so quick reads go before those. See journal/binned-reads.md.
+// A first map of a binned field, or an export, may keep threads busy for seconds. So such reads
+// wait here, and leave a thread for the quick ones. See journal/binned-reads.md.
 #pragma once
 
+#include <cstdint>
 #include <deque>
-#include <mutex>
+#include <functional>
 #include <utility>
-
-#include "platform/base/errors.h"
 
 namespace quorra::rank {
 
-// Thread-safe. Each kind keeps its order.
 template <class Job>
 class ReadQueue {
  public:
-  // After so many quick reads in a row, a slow one has its turn.
-  static constexpr uint32_t kMostOvertaking = 8;
+  // `start` hands a job to the threads, which take their work in order. It returns false if nobody
+  // wants the answer any more.
+  ReadQueue(uint32_t slow_at_once, std::function<bool(Job)> start)
+      : room_(slow_at_once), start_(std::move(start)) {}
 
-  void push(Job job, bool is_quick) {
-    const std::lock_guard lock(mutex_);
-    (is_quick ? quick_ : slow_).push_back(std::move(job));
+  void add(Job job, bool is_quick) {
+    if (is_quick) return void(start_(std::move(job)));
+    slow_.push_back(std::move(job));
+    start_slow();
   }
 
-  // Once for each push().
-  Job pop() {
-    const std::lock_guard lock(mutex_);
-    const bool is_slow = !slow_.empty() && (quick_.empty() || overtaking_ == kMostOvertaking);
-    overtaking_ = is_slow || slow_.empty() ? 0 : overtaking_ + 1;
-    std::deque<Job>& jobs = is_slow ? slow_ : quick_;
-    QUORRA_CHECK(!jobs.empty());
-    Job job = std::move(jobs.front());
-    jobs.pop_front();
-    return job;
+  // Once for each that was started.
+  void end(bool was_quick) {
+    room_ += !was_quick;
+    start_slow();
   }
 
  private:
-  std::mutex mutex_;
-  std::deque<Job> quick_, slow_;
-  uint32_t overtaking_ = 0;
+  void start_slow() {
+    for (; room_ > 0 && !slow_.empty(); slow_.pop_front())
+      room_ -= start_(std::move(slow_.front()));
+  }
+
+  uint32_t room_;
+  std::function<bool(Job)> start_;
+  std::deque<Job> slow_;
 };
 
 }  // namespace quorra::rank
