@@ -124,7 +124,7 @@ class Trial {
   void run() {
     for (uint32_t run = 0; run < options_.runs; ++run) {
       if (run == options_.runs / 2)
-        encoding_ = checking_ = counting_ = mapping_ = averaging_ = one_cell_ = {};
+        encoding_ = checking_ = counting_ = mapping_ = paging_ = averaging_ = one_cell_ = {};
       add(run);
       if (ids_.size() == options_.later) map_each_step();
       if (ids_.size() == options_.batch) count();
@@ -136,10 +136,12 @@ class Trial {
     const double series = double{kChainSteps} * options_.cells;
     fmt::print(
         "bytes: part {:.3f} a value, summary {:.1f} a series | ns a value: encode {:.2f}, "
-        "check {:.3f}, count {:.2f} | ns a cell: map {:.0f}, mean {:.0f} | us: one cell {:.0f}\n",
+        "check {:.3f}, count {:.2f} | ns a cell: map {:.0f}, page {:.0f}, mean {:.0f} | us: one "
+        "cell {:.0f}\n",
         part_bytes_ / series / options_.runs, summary_bytes / series, encoding_.ns_for_each(series),
         checking_.ns_for_each(series), counting_.ns_for_each(series * options_.batch),
-        mapping_.ns_for_each(series), averaging_.ns_for_each(series), one_cell_.ns_for_each(1e3));
+        mapping_.ns_for_each(series), paging_.ns_for_each(series), averaging_.ns_for_each(series),
+        one_cell_.ns_for_each(1e3));
   }
 
  private:
@@ -225,25 +227,28 @@ class Trial {
     MapQuestion percentiles{.planes = {Plane::kEstimate, Plane::kLower, Plane::kUpper}};
     for (const double percentile : EstimatorSpec().percentiles)
       percentiles.statistics.push_back({Statistic::Kind::kPercentile, percentile});
-    std::vector<uint16_t> cells(kStripCells);
-    std::iota(cells.begin(), cells.end(), 0);
     Bytes out;
     const auto each_step = [&](const MapQuestion& question, Stopwatch& stopwatch) {
-      for (uint32_t step = 0; step < kChainSteps; ++step) {
-        for (uint32_t strip = 0; strip < strips_.size(); ++strip, out.clear()) {
-          const History own = history(strip);
-          stopwatch.time(strip * kChainSteps + step, [&] {
-            summaries_->map(own, 1u << step, question, std::span(cells).first(own.strip.cells),
-                            out);
-          });
+      for (uint32_t strip = 0; strip < strips_.size(); ++strip) {
+        const History own = history(strip);
+        std::vector<uint16_t> cells;
+        for (uint32_t cell = 0; cell < own.strip.cells; cell += question.stride)
+          cells.push_back(cell);
+        for (uint32_t step = 0; step < kChainSteps; ++step, out.clear()) {
+          stopwatch.time(strip * kChainSteps + step,
+                         [&] { summaries_->map(own, 1u << step, question, cells, out); });
         }
       }
     };
     each_step(percentiles, mapping_);
+    MapQuestion page{{{Statistic::Kind::kPercentile, 95}}, {Plane::kEstimate}};
+    page.stride = 8;
+    each_step(page, paging_);
     each_step({{{Statistic::Kind::kMean}}, percentiles.planes}, averaging_);
     one_cell_.time(0, [&] {
       const History own = history(0);
-      summaries_->map(own, StepSet().set(), percentiles, {&cells[own.strip.cells / 2], 1}, out);
+      const uint16_t cell = own.strip.cells / 2;
+      summaries_->map(own, StepSet().set(), percentiles, {&cell, 1}, out);
     });
   }
 
@@ -256,7 +261,7 @@ class Trial {
   std::vector<uint32_t> ids_;
   uint32_t counted_ = 0;
   size_t part_bytes_ = 0;
-  Stopwatch encoding_, checking_, counting_, mapping_, averaging_, one_cell_;
+  Stopwatch encoding_, checking_, counting_, mapping_, paging_, averaging_, one_cell_;
 };
 
 }  // namespace

@@ -37,7 +37,7 @@ class BlockCounter final : public Counter {
 
   void write(Bytes& out) override {
     if (has_nothing_new()) return put_sized(old_bytes_, out);
-    count();
+    count(LaneSet().set());
     const size_t groups = groups_in(total());
     uint8_t* const first =
         packed_.room_for(size_t{2} * kLargestBlock + groups * (1 + kGroupCounts * sizeof(Count)));
@@ -52,10 +52,10 @@ class BlockCounter final : public Counter {
     out.insert(out.end(), packed_strays_.begin(), packed_strays_.end());
   }
 
-  const ByLane<WetCounts>& read() override {
+  const ByLane<WetCounts>& read(LaneSet lanes) override {
     static const ByLane<WetCounts> kAllAreDry{};
-    if (has_nothing_new() && old_bytes_.empty()) return kAllAreDry;
-    count();
+    if (has_nothing_new() && old_bytes_.empty()) return windows_ = {}, kAllAreDry;
+    count(lanes);
     counts_[kFront - 1] = 0;
     accumulate(counts_ + kFront, total());
     auto stray = strays_.begin();
@@ -72,20 +72,57 @@ class BlockCounter final : public Counter {
     return read_;
   }
 
+  // All the searches take their steps together, so that each waits for memory while the others do.
+  void find_bins(std::span<ByLane<uint32_t>> ranks) const override {
+    for (; !ranks.empty(); ranks = ranks.subspan(std::min(ranks.size(), kRanksAtOnce))) {
+      for (size_t lane = 0; lane < kBlockCells; lane += kLanes)
+        find_bins(ranks.first(std::min(ranks.size(), kRanksAtOnce)), lane);
+    }
+  }
+
  private:
   // The counts begin with one for each lane, which takes the codes that are not in its window.
   static constexpr int32_t kFront = kBlockCells;
 
+  static constexpr size_t kRanksAtOnce = 8;
+
+  HWY_INLINE void find_bins(std::span<ByLane<uint32_t>> ranks, size_t first_lane) const {
+    const auto* const sums = reinterpret_cast<const uint32_t*>(counts_);
+    const Words mask = hn::Set(kWords, std::numeric_limits<Count>::max()), one = hn::Set(kWords, 1);
+    const auto sums_at = [&](Words places) HWY_ATTR {
+      return hn::GatherOffset(kWords, sums,
+                              hn::BitCast(kInts, hn::ShiftLeft<sizeof(Count) / 2>(places)));
+    };
+    Words left = hn::BitCast(kWords, hn::LoadU(kInts, &windows_.length[first_lane]));
+    const auto goes_on = [&]() HWY_ATTR { return !hn::AllFalse(kWords, left > one); };
+    const Words front = hn::BitCast(kWords, hn::LoadU(kInts, &start_[first_lane])) - one;
+    const Words before = goes_on() ? sums_at(front) : front;
+    std::array<Words, kRanksAtOnce> places;
+    places.fill(front);
+    for (; goes_on(); left -= hn::ShiftRight<1>(left)) {
+      for (size_t i = 0; i < ranks.size(); ++i) {
+        const Words middle = places[i] + hn::ShiftRight<1>(left);
+        const Words lower = hn::And(sums_at(middle) - before, mask);
+        places[i] =
+            hn::IfThenElse(lower < hn::LoadU(kWords, &ranks[i][first_lane]), middle, places[i]);
+      }
+    }
+    for (size_t i = 0; i < ranks.size(); ++i)
+      hn::StoreU(places[i] - front, kWords, &ranks[i][first_lane]);
+  }
+
   bool has_nothing_new() const { return new_codes().wet.empty() && new_codes().escaped.empty(); }
   size_t total() const { return start_[kBlockCells] - kFront; }
 
-  // Leaves the histograms in windows_, counts_ and strays_.
-  void count() {
+  // Leaves the histograms of these lanes in windows_, counts_ and strays_.
+  void count(LaneSet lanes) {
     const NewCodes& codes = new_codes();
     const ByteView old_counts = get_old_windows();
     far_.clear();
     const std::optional<Ranges> near = near_ranges(old_, codes);
     windows_ = widen(old_, near ? sift(codes, *near, far_) : codes.ranges, far_);
+    for (uint64_t others = (~lanes).to_ulong(); others != 0; others &= others - 1)
+      windows_.length[std::countr_zero(others)] = 0;
     get_strays(get_old_counts(old_counts), strays_);
 
     const size_t old_strays = strays_.size();
@@ -99,7 +136,7 @@ class BlockCounter final : public Counter {
       if (place) *place += stray.count;
       return place != nullptr;
     });
-    increment();
+    increment(lanes);
   }
 
   // Null if it is outside its window.
@@ -139,7 +176,10 @@ class BlockCounter final : public Counter {
     CountReader<Count> reader(first, first + bytes.size());
     Count* done = counts_;
     for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
-      if (old_.length[lane] == 0) continue;
+      if (old_.length[lane] == 0 || windows_.length[lane] == 0) {
+        reader.skip(old_.length[lane]);
+        continue;
+      }
       Count* const to = counts_ + start_[lane] + (old_.low[lane] - windows_.low[lane]);
       clear(done, to);
       reader.get(old_.length[lane], to);
@@ -150,11 +190,12 @@ class BlockCounter final : public Counter {
   }
 
   // Consecutive increments go to different cells, so none waits for the one before.
-  HWY_NOINLINE void increment() {
+  HWY_NOINLINE void increment(LaneSet lanes) {
     const Codes low = load_codes(windows_.low.data()), length = load_codes(windows_.length.data());
     const Codes start = load_codes(start_.data());
     Count* const counts = counts_;
     const ByLane<int32_t>* const rows = new_codes().rows;
+    const bool are_few = lanes.count() <= kBlockCells / 4;
     constexpr size_t kBatch = 16;
     alignas(kCacheLine) uint32_t places[kBatch][kBlockCells];
     for (std::span<const uint32_t> rest = new_codes().wet; !rest.empty();) {
@@ -168,11 +209,19 @@ class BlockCounter final : public Counter {
                     places[i] + v * kLanes);
         }
       }
+      rest = rest.subspan(batch);
+      if (are_few) {
+        for (uint64_t left = lanes.to_ulong(); left != 0; left &= left - 1) {
+          const size_t lane = std::countr_zero(left);
+#pragma GCC unroll 4
+          for (size_t i = 0; i < batch; ++i) ++counts[places[i][lane]];
+        }
+        continue;
+      }
       for (size_t i = 0; i < batch; ++i) {
 #pragma GCC unroll 32
         for (const uint32_t place : places[i]) ++counts[place];
       }
-      rest = rest.subspan(batch);
     }
   }
 
@@ -181,7 +230,7 @@ class BlockCounter final : public Counter {
   // All the rest is about one block at one step.
   ByteView old_bytes_;
   Windows old_, windows_;
-  std::array<int32_t, kBlockCells + 1> start_;  // of each window in counts_
+  std::array<int32_t, kBlockCells + 1> start_{};  // of each window in counts_
   Count* counts_ = nullptr;
   std::vector<Stray> strays_, far_;
   ByLane<WetCounts> read_;

@@ -7,6 +7,8 @@
 
 namespace quorra::estimator::binned {
 
+using LaneSet = std::bitset<kBlockCells>;
+
 // It throws as Summaries does.
 class Counter {
  public:
@@ -20,7 +22,11 @@ class Counter {
   virtual const NewCodes& new_codes() const = 0;
   // Only one of these two may be called. This appends to a summary's `histograms`.
   virtual void write(Bytes& out) = 0;
-  virtual const ByLane<WetCounts>& read() = 0;
+  // Only these lanes of the result are of any use. The others cost little.
+  virtual const ByLane<WetCounts>& read(LaneSet lanes) = 0;
+  // After read(). Replaces each rank, which is among the runs in its lane's window, with the place
+  // in that window of the bin that has it. Any other number gets some place in the window.
+  virtual void find_bins(std::span<ByLane<uint32_t>> ranks) const = 0;
 };
 
 // For this processor. The history must outlive the result.

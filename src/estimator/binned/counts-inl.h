@@ -65,17 +65,33 @@ class CountReader {
     unread_ = done - count;
   }
 
+  // Unpacks only the last group of them.
+  HWY_INLINE void skip(size_t count) {
+    size_t done = unread_;
+    for (; done + kGroupCounts <= count; done += kGroupCounts) in_ += 1 + 4 * next_width();
+    if (done < count) get_group(last_), done += kGroupCounts;
+    unread_ = done - count;
+  }
+
   ByteView rest() const { return std::as_bytes(std::span(in_, end_)); }
 
  private:
-  HWY_INLINE void get_group(Count* to) {
+  static constexpr bool is_whole(uint32_t width) {
+    return sizeof(Count) == 4 && width == kWholeCounts;
+  }
+
+  HWY_INLINE uint32_t next_width() const {
     const uint32_t width = *in_;
-    const bool is_whole = sizeof(Count) == 4 && width == kWholeCounts;
-    if ((width > kWidest && !is_whole) || ptrdiff_t{4} * width >= end_ - in_) [[unlikely]] {
+    if ((width > kWidest && !is_whole(width)) || ptrdiff_t{4} * width >= end_ - in_) [[unlikely]] {
       throw CorruptData("a summary's counts do not fit it");
     }
     __builtin_prefetch(in_ + 1024);
-    if (is_whole) {
+    return width;
+  }
+
+  HWY_INLINE void get_group(Count* to) {
+    const uint32_t width = next_width();
+    if (is_whole(width)) {
       std::memcpy(to, in_ + 1, kGroupCounts * sizeof(Count));
     } else {
       store_group(unpack(in_ + 1, width), to);

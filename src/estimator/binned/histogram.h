@@ -1,6 +1,8 @@
 // One series' exact count of runs in each bin, as it is read.
 #pragma once
 
+#include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "estimator/binned/blocks.h"
@@ -61,24 +63,26 @@ class Histogram {
   // `place` is as from Scale::place_of().
   uint32_t up_to(Code place) const { return wet_up_to(place) + (dry_place_ <= place ? dry_ : 0); }
 
-  // Ranks go from 1 to the number of runs. Several are found in little more time than one.
-  template <size_t kRanks>
-  std::array<Found, kRanks> at(const std::array<uint32_t, kRanks>& ranks) const {
-    std::array<uint32_t, kRanks> inside;  // among the window's runs
-    for (size_t i = 0; i < kRanks; ++i) inside[i] = ranks[i] - dry_before(ranks[i]) - under_window_;
-    std::array<Found, kRanks> found =
-        wet_.sum_bytes == 2 ? in_window<uint16_t>(inside) : in_window<uint32_t>(inside);
-    for (size_t i = 0; i < kRanks; ++i) {
-      if (ranks[i] - under_dry_ - 1 < dry_) {
-        found[i] = {kDry, under_dry_, dry_};
-        continue;
-      }
-      if (inside[i] - 1 >= in_window_) [[unlikely]] {
-        found[i] = among_strays(inside[i] + under_window_);
-      }
-      found[i].below += dry_before(ranks[i]);
+  // Ranks go from 1 to the number of runs.
+  Found at(uint32_t rank) const {
+    const auto is_lower = [&](uint32_t bin) { return wet_.in_first(bin + 1) < in_window(rank); };
+    const auto bins = std::views::iota(0u, std::max(wet_.length, 1u) - 1);
+    return at(rank, std::ranges::partition_point(bins, is_lower) - bins.begin());
+  }
+
+  // The same in two steps, for a caller that searches many windows at once. The first gives the
+  // rank among the window's runs, if it is one of them. The second takes the place in the window of
+  // the bin that has that run, or otherwise of any bin.
+  uint32_t in_window(uint32_t rank) const { return rank - dry_before(rank) - under_window_; }
+  [[gnu::always_inline]] Found at(uint32_t rank, uint32_t bin) const {
+    if (rank - under_dry_ - 1 < dry_) return {kDry, under_dry_, dry_};
+    const uint32_t dry = dry_before(rank);
+    if (in_window(rank) - 1 >= in_window_) [[unlikely]] {
+      const Found found = among_strays(rank - dry);
+      return {found.code, found.below + dry, found.within};
     }
-    return found;
+    const uint32_t below = wet_.in_first(bin);
+    return {wet_.low + bin, dry + under_window_ + below, wet_.in_first(bin + 1) - below};
   }
 
   // Calls visit(code, count) for each bin that has a wet run, in ascending order.
@@ -102,31 +106,6 @@ class Histogram {
   }
 
   uint32_t dry_before(uint32_t rank) const { return rank > under_dry_ ? dry_ : 0; }
-
-  // The searches take their steps together, so that each waits for memory while the others do. A
-  // rank that is not in the window gets a result without meaning.
-  template <class Sum, size_t kRanks>
-  std::array<Found, kRanks> in_window(const std::array<uint32_t, kRanks>& ranks) const {
-    const auto* const sums = reinterpret_cast<const Sum*>(wet_.sums);
-    const Sum first = sums[0];
-    std::array<const Sum*, kRanks> places;
-    places.fill(sums);
-    for (size_t left = wet_.length; left > 1; left -= left / 2) {
-#pragma GCC unroll 8
-      for (size_t i = 0; i < kRanks; ++i) {
-        const Sum* const middle = places[i] + left / 2;
-        places[i] = static_cast<Sum>(*middle - first) < ranks[i] ? middle : places[i];
-      }
-    }
-    std::array<Found, kRanks> found;
-#pragma GCC unroll 8
-    for (size_t i = 0; i < kRanks; ++i) {
-      found[i] = {wet_.low + (places[i] - sums),
-                  under_window_ + static_cast<Sum>(places[i][0] - first),
-                  static_cast<Sum>(places[i][1] - places[i][0])};
-    }
-    return found;
-  }
 
   // The rank is among the wet runs.
   Found among_strays(uint32_t rank) const {

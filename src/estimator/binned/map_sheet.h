@@ -1,4 +1,4 @@
-// The answer to Summaries::map(), which is filled in a cell at a time.
+// The answer to Summaries::map(), which is filled in a few cells at a time.
 #pragma once
 
 #include <utility>
@@ -23,13 +23,19 @@ class MapSheet {
       starts_[step] = starts_[step - 1] + steps[step - 1] * step_bytes_;
   }
 
-  // `statistic` and `cell` are places among those that were asked for.
-  void put(uint32_t step, size_t statistic, size_t cell, const Reading<Real>& reading) {
-    size_t at = starts_[step] + statistic * planes_.size() * plane_bytes_ + cell * sizeof(Real);
-    std::byte* const all = all_.data();
-    const size_t pitch = plane_bytes_;
-    for (const Plane plane : planes_)
-      std::memcpy(all + std::exchange(at, at + pitch), &reading[size_t(plane)], sizeof(Real));
+  bool has(Plane plane) const { return std::ranges::count(planes_, plane) > 0; }
+
+  // Returns put(cell, reading), whose cells are counted from `first_cell`. That and `statistic` are
+  // places among those that were asked for.
+  auto column(uint32_t step, size_t statistic, size_t first_cell) const {
+    std::byte* const first = all_.data() + starts_[step] +
+                             statistic * planes_.size() * plane_bytes_ + first_cell * sizeof(Real);
+    return
+        [first, planes = planes_, pitch = plane_bytes_](size_t cell, const Reading<Real>& reading) {
+          std::byte* to = first + cell * sizeof(Real);
+          for (const Plane plane : planes)
+            std::memcpy(std::exchange(to, to + pitch), &reading[size_t(plane)], sizeof(Real));
+        };
   }
 
   // Gives every cell the figures of the first.

@@ -32,7 +32,7 @@ void MomentReader<Real>::go_to(uint32_t block, uint32_t step, const NewCodes& co
 template <class Real>
 void MomentReader<Real>::choose(uint32_t cell, const Histogram& histogram) {
   if (mark_ && histogram.up_to(*mark_) != histogram.up_to(*mark_ - 1)) return series_.reset();
-  const auto found = histogram.at(std::array{1u, (runs_ + 1) / 2, runs_});
+  const std::array found{histogram.at(1), histogram.at((runs_ + 1) / 2), histogram.at(runs_)};
   const auto centre = [&](size_t i) { return centres_[found[i].code].centre; };
   const double low = centre(0), origin = centre(1), high = centre(2);
   const double scale = moments::scale_of(low, high);

@@ -2,9 +2,17 @@
 #pragma once
 
 #include "estimator/binned/by_code.h"
+#include "estimator/binned/counter.h"
 #include "estimator/binned/exceedance.h"
 
 namespace quorra::estimator::binned {
+
+// The histograms of some cells of the block that a counter has just read.
+struct BlockHistograms {
+  const Counter* counter;           // null if they are all dry
+  std::span<const uint16_t> cells;  // counted from the strip's first
+  std::span<const Histogram> histograms;
+};
 
 // Not thread-safe.
 template <class Real>
@@ -28,29 +36,41 @@ class RankedReader {
       const double percentile = kind == Kind::kMinimum   ? 0
                                 : kind == Kind::kMaximum ? 100
                                                          : argument;
-      if (targets_.size() % kAtOnce == 0) ranks_.emplace_back().fill(1);
-      ranks_.back()[targets_.size() % kAtOnce] = target_rank(percentile, runs);
-      targets_.push_back({index, {statistics[index], runs, rounded}});
+      targets_.push_back(
+          {index, target_rank(percentile, runs), {statistics[index], runs, rounded}});
     }
+    found_.resize(targets_.size());
   }
 
-  // Calls put(index in the statistics, reading).
-  void read(const Histogram& histogram, auto put) {
-    std::span<const Target> rest = targets_;
-    for (const std::array<uint32_t, kAtOnce>& ranks : ranks_) {
-      const std::array<Found, kAtOnce> found = histogram.at(ranks);
-      const size_t count = std::min(rest.size(), kAtOnce);
-      for (size_t i = 0; i < count; ++i) put(rest[i].index, reading_of(found[i], rest[i].plan));
-      rest = rest.subspan(count);
+  // For each statistic, calls column(its index), and gives that put(place in the block's cells,
+  // reading). Unless `kWithBounds`, a percentile's reading lacks its bound in rank.
+  template <bool kWithBounds>
+  void read(const BlockHistograms& block, auto column) {
+    const auto [counter, cells, histograms] = block;
+    for (size_t i = 0; i < targets_.size(); ++i) {
+      const uint32_t rank = targets_[i].rank;
+      for (size_t at = 0; at < cells.size(); ++at)
+        found_[i][cells[at] % kBlockCells] = counter ? histograms[at].in_window(rank) : 0;
     }
-    for (const auto& [index, exceedance] : exceedances_) put(index, exceedance.read(histogram));
+    if (counter) counter->find_bins(found_);
+    for (const ByLane<uint32_t>* bins = found_.data(); const auto [index, rank, plan] : targets_) {
+      const auto put = column(index);
+      for (size_t at = 0; at < cells.size(); ++at) {
+        const Found found = histograms[at].at(rank, (*bins)[cells[at] % kBlockCells]);
+        put(at, kWithBounds ? reading_of(found, plan) : bins_[found.code].reading);
+      }
+      ++bins;
+    }
+    for (const auto& [index, exceedance] : exceedances_) {
+      const auto put = column(index);
+      for (size_t at = 0; at < cells.size(); ++at) put(at, exceedance.read(histograms[at]));
+    }
   }
 
  private:
-  static constexpr size_t kAtOnce = 5;  // as many as a study has by default
-
   struct Target {
     size_t index;
+    uint32_t rank;
     StatisticPlan<Real> plan;
   };
   struct Figures {
@@ -80,7 +100,7 @@ class RankedReader {
 
   ByCode<Figures, 1024> bins_;
   std::vector<Target> targets_;
-  std::vector<std::array<uint32_t, kAtOnce>> ranks_;  // theirs, filled up with 1
+  std::vector<ByLane<uint32_t>> found_;  // for each of those
   std::vector<std::pair<size_t, Exceedance<Real>>> exceedances_;
 };
 

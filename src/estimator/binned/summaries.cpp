@@ -101,25 +101,27 @@ class FieldSummaries final : public Summaries {
     const auto moments = asks_for_moments(question) ? std::make_unique<MomentReader<Real>>(
                                                           scale_, options_, history, wet, question)
                                                     : nullptr;
-    const auto put = [&](uint32_t step, size_t index, const Histogram& histogram) {
-      ranked.read(histogram, [&](size_t i, const Reading<Real>& reading) {
-        sheet.put(step, i, index, reading);
-      });
-      if (!moments) return;
-      moments->choose(cells[index], histogram);
-      for (size_t i = 0; i < question.statistics.size(); ++i) {
-        if (is_moment(question.statistics[i]))
-          sheet.put(step, i, index, moments->read(question.statistics[i]));
+    const auto put = [&](uint32_t step, size_t first, const BlockHistograms& block) {
+      const auto column = [&](size_t statistic) { return sheet.column(step, statistic, first); };
+      sheet.has(Plane::kRankErrorBound) ? ranked.template read<true>(block, column)
+                                        : ranked.template read<false>(block, column);
+      for (size_t at = 0; moments && at < block.cells.size(); ++at) {
+        moments->choose(block.cells[at], block.histograms[at]);
+        for (size_t i = 0; i < question.statistics.size(); ++i) {
+          if (is_moment(question.statistics[i]))
+            column(i)(at, moments->read(question.statistics[i]));
+        }
       }
     };
     for_each_step(cells.empty() ? 0 : steps & ~wet, [&](uint32_t step) {
-      put(step, 0, {{}, runs, dry_place_});
+      const Histogram dry({}, runs, dry_place_);
+      put(step, 0, {nullptr, cells.first(1), {&dry, 1}});
       sheet.repeat_first(step);
     });
-    for_each_histogram(history, wet, cells, put,
-                       [&](uint32_t block, uint32_t step, const NewCodes& codes) {
-                         if (moments) moments->go_to(block, step, codes);
-                       });
+    for_each_block(history, wet, cells, put,
+                   [&](uint32_t block, uint32_t step, const NewCodes& codes) {
+                     if (moments) moments->go_to(block, step, codes);
+                   });
   }
 
   bool concerns(const Question& question, const Strip& strip, uint32_t step) const override {
@@ -152,24 +154,29 @@ class FieldSummaries final : public Summaries {
     std::vector<KeptSeries> kept = all_kept(history, step);
     for (KeptSeries& series : kept) std::ranges::sort(series.values);
     const std::vector<uint16_t> cells = examined_or_kept(history.strip, step, question.stride);
-    const auto tally = [&](uint32_t, size_t index, const Histogram& histogram) {
-      const SeriesPlace place{history.strip.first_step + step,
-                              history.strip.first_cell + cells[index]};
-      const bool examined = is_examined(place.cell, question.stride);
-      summary.series += examined;
-      summary.unresolved_series +=
-          examined && question.rounded && is_unresolved(histogram, runs_of(history));
+    const auto tally = [&](uint16_t cell, size_t i, const Reading<Real>& reading) {
+      const SeriesPlace place{history.strip.first_step + step, history.strip.first_cell + cell};
+      const auto [estimate, lower, upper, bound] = reading;
+      if (is_examined(place.cell, question.stride))
+        tally_bound(bound, place, summary.percentiles[i]);
       const auto series = std::ranges::find(kept, place.cell, &KeptSeries::cell);
-      ranked.read(histogram, [&](size_t i, const Reading<Real>& reading) {
-        const auto [estimate, lower, upper, bound] = reading;
-        if (examined) tally_bound(bound, place, summary.percentiles[i]);
-        if (series == kept.end()) return;
-        tally_measured(series->values, estimate, lower, upper, i, summary);
-        summary.percentiles[i].measure_in_units(
-            estimate, exact_quantile(series->values, options_.percentiles[i]), error_);
+      if (series == kept.end()) return;
+      tally_measured(series->values, estimate, lower, upper, i, summary);
+      summary.percentiles[i].measure_in_units(
+          estimate, exact_quantile(series->values, options_.percentiles[i]), error_);
+    };
+    const auto examine = [&](uint32_t, size_t, const BlockHistograms& block) {
+      for (size_t at = 0; at < block.cells.size(); ++at) {
+        if (!is_examined(history.strip.first_cell + block.cells[at], question.stride)) continue;
+        ++summary.series;
+        summary.unresolved_series +=
+            question.rounded && is_unresolved(block.histograms[at], runs_of(history));
+      }
+      ranked.template read<true>(block, [&](size_t i) {
+        return [&, i](size_t at, const Reading<Real>& one) { tally(block.cells[at], i, one); };
       });
     };
-    for_each_histogram(history, StepSet().set(step), cells, tally, [](auto&&...) {});
+    for_each_block(history, StepSet().set(step), cells, examine, [](auto&&...) {});
     answer.merge(summary);
   }
 
@@ -221,25 +228,33 @@ class FieldSummaries final : public Summaries {
 
   // Whether it is float32, and not the bins, that hides how the series varies.
   bool is_unresolved(const Histogram& histogram, uint32_t runs) const {
-    const auto [least, most] = histogram.at(std::array{1u, runs});
-    const Bin<Real> low = scale_.bin(least.code), high = scale_.bin(most.code);
+    const Bin<Real> low = scale_.bin(histogram.at(1).code);
+    const Bin<Real> high = scale_.bin(histogram.at(runs).code);
     return kNarrowed<Real> && low.first == low.last && high.first == high.last &&
            has_few_floats(low.first, high.last);
   }
 
-  // Calls visit(step, index in `cells`, histogram), after begin(block, step, its new codes).
-  void for_each_histogram(const History& history, StepSet steps, std::span<const uint16_t> cells,
-                          auto visit, auto begin) const {
+  // Calls visit(step, index of the first of a block's in `cells`, their histograms), after
+  // begin(block, step, its new codes).
+  void for_each_block(const History& history, StepSet steps, std::span<const uint16_t> cells,
+                      auto visit, auto begin) const {
     if (steps.none()) return;
     const auto counter = make_counter(history, steps, format_);
+    std::array<uint32_t, kStripBlocks> lanes{};
+    for (const uint16_t cell : cells) lanes[cell / kBlockCells] |= 1u << cell % kBlockCells;
     BlockSet blocks;
-    for (const uint16_t cell : cells) blocks.set(cell / kBlockCells);
+    for (uint32_t block = 0; block < kStripBlocks; ++block) blocks[block] = lanes[block] != 0;
+    std::vector<Histogram> histograms;
+    histograms.reserve(kBlockCells);
     counter->for_each(blocks, [&](uint32_t block, uint32_t step) {
       begin(block, step, counter->new_codes());
-      const ByLane<WetCounts>& counts = counter->read();
-      for (size_t i = std::ranges::lower_bound(cells, block * kBlockCells) - cells.begin();
-           i < cells.size() && cells[i] / kBlockCells == block; ++i)
-        visit(step, i, Histogram(counts[cells[i] % kBlockCells], runs_of(history), dry_place_));
+      const ByLane<WetCounts>& counts = counter->read(lanes[block]);
+      const std::span<const uint16_t> own = std::ranges::equal_range(
+          cells, block, {}, [](uint16_t cell) { return cell / kBlockCells; });
+      histograms.clear();
+      for (const uint16_t cell : own)
+        histograms.emplace_back(counts[cell % kBlockCells], runs_of(history), dry_place_);
+      visit(step, own.data() - cells.data(), BlockHistograms{counter.get(), own, histograms});
     });
   }
 

@@ -224,6 +224,58 @@ TEST_P(BinnedField, GivesSomeCellsAtSomeStepsAsTheWholeMapsDo) {
   EXPECT_EQ(out.size(), next * value_bytes(study.spec.precision));
 }
 
+TEST_P(BinnedField, GivesEveryFewCellsAsTheWholeMapsDo) {
+  const CodedStudy study = study_of(40, {25});
+  MapQuestion question = kQuestion;
+  question.planes = {Plane::kEstimate};
+  const std::vector<double> whole = study.map(kSteps - 1, kQuestion);
+  for (const uint32_t strip : {0, 1}) {
+    for (const uint32_t stride : {2, 3, 8, 31}) {
+      std::vector<uint16_t> cells;
+      for (uint32_t cell = 1; cell < study.history(strip).strip.cells; cell += stride)
+        cells.push_back(cell);
+      Bytes out;
+      study.summaries->map(study.history(strip), 1 << (kSteps - 1), question, cells, out);
+      for (size_t i = 0, next = 0; i < question.statistics.size(); ++i) {
+        for (const uint16_t cell : cells)
+          ASSERT_EQ(study.figure(out, next++), whole[4 * i * kCells + strip * kStripCells + cell]);
+      }
+    }
+  }
+}
+
+// A count takes one step at a time. A map passes over those before its own.
+TEST(Summaries, AMapFollowsChangesOfEveryWidthAndSizeOfBaseAsACountDoes) {
+  const auto level = [](uint32_t run, uint32_t step, uint32_t cell) {
+    const auto bits = [](auto... words) {
+      const std::array all{uint32_t(words)...};
+      return checksum(std::as_bytes(std::span(all)));
+    };
+    const uint32_t block = cell / 32;
+    if (bits(run, block, step) % 16 == 0) return 0.;
+    double bins = 1 + bits(run, cell) % 30'000;
+    for (uint32_t past = 1; past <= step; ++past) {
+      const uint64_t kind = bits(run, block, past, 0);
+      bins += bits(run, cell, past) % (1 << kind % 13);
+      bins += std::array{0, 5, -7, 300, -300, 40'000, -40'000}[(kind >> 8) % 7];
+    }
+    return (bins + 0.5) / 60;
+  };
+  const MapQuestion question{{{Kind::kMinimum}, {Kind::kPercentile, 50}, {Kind::kMaximum}}};
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    CodedStudy study(Spec{{0.01}, Precision::kFloat64}, 2 * kStripCells, kChainSteps);
+    for (uint32_t run = 0; run < 3; ++run)
+      study.add_run([&](uint32_t step, uint32_t cell) { return level(run, step, cell); });
+    ByStep<std::vector<double>> from_log;
+    for (uint32_t step = 0; step < kChainSteps; ++step) from_log[step] = study.map(step, question);
+    study.count();
+    for (uint32_t step = 0; step < kChainSteps; ++step)
+      EXPECT_TRUE(study.map(step, question) == from_log[step]) << hwy::TargetName(target) << step;
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
 TEST_P(BinnedField, KeepsItsGaugesAndSampleExactlyAndJudgesItselfByThem) {
   const CodedStudy study = study_of(61, {1, 21, 50});
   constexpr uint32_t kStep = 1;
