@@ -8,7 +8,8 @@
 
 #include <utility>
 
-#include "estimator/binned/changes-inl.h"
+#include "estimator/binned/blocks-inl.h"
+#include "estimator/binned/later_runs.h"
 #include "estimator/binned/windows.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -98,7 +99,6 @@ class Rows {
   // With fewer, more time goes on turning from one run's codes to the next. More gain nothing, and
   // a long log's rows would outgrow the second cache (journal/binned-write-path.md).
   static constexpr uint32_t kBlocksAtOnce = 4;
-  static constexpr uint32_t kStepsWorthAdding = 3;
 
   HWY_NOINLINE void decode(uint32_t blocks, uint32_t first_step, uint32_t end_step) {
     const size_t runs = later_.runs, pitch = pitch_;
@@ -111,19 +111,6 @@ class Rows {
       if (step == 0 || step > first_step) {
         for (ByLane<int32_t>* row = first; row != end; row += pitch)
           store_codes(dry_codes(), row->data());
-      }
-      if (end_step - step >= kStepsWorthAdding) {
-        const std::span chain(&cursors[step], end_step - step);
-        const uint8_t* const start = chain[0].at;
-        for (ByLane<int32_t>* row = first; row != end; row += pitch) {
-          if (!get_blocks(chain, row->data())) refuse_blocks(run);
-        }
-        if (run + kRunsAhead >= runs) continue;
-        const ByStep<LaterRuns::Cursor>& soon = later_.cursors[run + kRunsAhead];
-        prefetch(soon[step].at, chain[0].at - start);
-        while (++step < end_step && soon[step].at)
-          __builtin_prefetch(soon[step].at), __builtin_prefetch(soon[step].at + kCacheLine);
-        continue;
       }
       for (; step < end_step; ++step) {
         const uint8_t *at = cursors[step].at, *const end_of_codes = cursors[step].end;
