@@ -89,18 +89,26 @@ void Follower::renew_results() {
 }
 
 // Of the many hosts that may share it, the few that run coordinators are enough.
-bool Follower::acts_for_the_directory() const {
-  const std::optional<cluster::StartKeys> keys = roster_.start_keys();
-  bool another_does = false;
-  for (const cluster::NodeSpec& spec :
-       roster_.wanted_nodes(keys.value_or(cluster::StartKeys()).server)) {
-    if (spec.role != cluster::Role::kCoordinator) continue;
-    const std::string& host = spec.host_config.host;
-    if (host == host_) return true;
-    another_does |=
-        roster_.is_shared_with(host) && roster_.is_running(cluster::supervisor_name(host));
+bool Follower::acts_for_the_directory() {
+  const std::vector<std::string>& hosts = coordinators_hosts();
+  return std::ranges::count(hosts, host_) > 0 ||
+         std::ranges::none_of(hosts, [this](const std::string& host) {
+           return roster_.is_shared_with(host) &&
+                  roster_.is_running(cluster::supervisor_name(host));
+         });
+}
+
+// Choosing them takes a pass over every host's nodes, so it is not done each second.
+const std::vector<std::string>& Follower::coordinators_hosts() {
+  if (std::exchange(hosts_found_at_, roster_.map().changes()) == roster_.map().changes())
+    return coordinators_hosts_;
+  coordinators_hosts_.clear();
+  const cluster::StartKeys keys = roster_.start_keys().value_or(cluster::StartKeys());
+  for (const cluster::NodeSpec& spec : roster_.wanted_nodes(keys.server)) {
+    if (spec.role == cluster::Role::kCoordinator)
+      coordinators_hosts_.push_back(spec.host_config.host);
   }
-  return !another_does;
+  return coordinators_hosts_;
 }
 
 }  // namespace quorra::cli

@@ -24,13 +24,16 @@ class Follower {
   void work(const std::stop_token& stop);
   Duration follow(const std::stop_token& stop);  // returns how long to pause
   void renew_results();
-  bool acts_for_the_directory() const;
+  bool acts_for_the_directory();
+  const std::vector<std::string>& coordinators_hosts();
 
   cluster::Roster roster_;
   const std::string host_;
   std::optional<std::string> followed_;  // the roster's revision, when the cache was last compared
   uint64_t defined_at_ = 0;              // the entry that published it
   bool results_are_due_ = false;
+  std::vector<std::string> coordinators_hosts_;
+  std::optional<uint64_t> hosts_found_at_;  // the roster's count of changes
   std::optional<ChildProcess> renewal_;
   std::jthread thread_;
 };

@@ -120,7 +120,7 @@ int run_watched(char** command) {
   bool was_told_to_end = false;
   while (!has_ended(child)) {
     ::poll(news.data(), news.size(), tripwires ? tripwires->patience() : -1);
-    if (tripwires) tripwires->attend();
+    if (tripwires) tripwires->attend(has_ended(child));
     sigset_t waiting = note_waiting_signals();
     if (tripwires) sigdelset(&waiting, Tripwires::signal());
     const timespec at_once = {};

@@ -159,11 +159,11 @@ int Tripwires::patience() const {
 }
 
 // A question is taken first, so that its answer covers every event from before it was asked.
-void Tripwires::attend() {
+void Tripwires::attend(bool job_has_ended) {
   const Descriptor asker(::accept4(questions(), nullptr, nullptr, SOCK_CLOEXEC));
   record_listings();
   if (asker) ::send(asker.get(), &has_news_, 1, MSG_NOSIGNAL);
-  if (visitors_ && !asker) visitors_->look();
+  if (visitors_ && !asker && !job_has_ended) visitors_->look();
 }
 
 void Tripwires::record_listings() {

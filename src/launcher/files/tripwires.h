@@ -36,7 +36,8 @@ class Tripwires {
   int questions() const { return questions_.get(); }
   // Call it also after this many milliseconds, unless that is negative.
   int patience() const;
-  void attend();
+  // Once the job has ended it looks for no visitor, which would take a pass over all processes.
+  void attend(bool job_has_ended);
 
  private:
   void record_listings();
