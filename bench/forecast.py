@@ -83,6 +83,11 @@ def measure(workload: Forecast) -> Figures:
             "run_peak_bytes": int(hosts.total("peak_bytes") / workload.concurrency),
             "client_cpu_s_per_run": hosts.total("client_cpu_s") / len(attempts.all),
             "values_per_server_cpu_s": values / server.cpu_s,
+            "server_cores": server.cpu_s / (attempts.ended - attempts.began),
+            "loop_share": study.meter.rank_cpu_s_by_thread()["loop"]
+            / workload.ranks
+            / (attempts.ended - attempts.began),
+            "disk_peak_bytes": study.meter.disk_peak_bytes,
             "server_peak_bytes": server.peak_bytes,
             "written_bytes_per_value": server.written_bytes / values,
             "checked_pairs": sum(

@@ -2,8 +2,9 @@
 values to within 1 cm. An ordinary event reaches half a percent of the cells, and one in a hundred
 reaches a hundred times that. Solvers fail, and a server rank and then the leader are killed.
 
-Before that, ordinary events are played on the domain and on a tenth of it, to compare their cost.
-The whole study is --runs=20000 --concurrency=1000, whose solvers need about 100 GB."""
+Before that, events of the mean size, 1%, are played on the domain and on a tenth of it,
+to compare their cost. The whole study is --runs=20000 --concurrency=1000, whose
+solvers need about 100 GB."""
 
 import functools
 import time
@@ -69,28 +70,34 @@ def study_of(watershed: Watershed) -> Study:
     return study
 
 
-def cost_of_ordinary_runs(watershed: Watershed) -> Figures:
-    """One at a time, so that the process's peak is that of the largest."""
+def cost_of_runs(watershed: Watershed) -> Figures:
+    """One at a time, so that each has an epoch to itself, which costs the servers most."""
     with study_of(watershed) as study:
         before = study.meter.total()
         hosts = study.start_runs(_ORDINARY_RUNS, concurrency=1)
-        attempts = study.wait_for(hosts)
+        runs = len(study.wait_for(hosts).counted)
         study.meter.sample()
-        after, runs = study.meter.total(), len(attempts.counted)
-        own_bytes = _BYTES_OF_SOLVER * max(map(watershed.cells_of, _ORDINARY_RUNS))
+        after, sent = study.meter.total(), study.rank_totals()["bytes_received"]
+        middling = min(
+            range(51, 100), key=lambda run: abs(watershed.cells_of(run) - watershed.footprint)
+        )
+        alone = study.start_runs(range(middling, middling + 1))
+        study.wait_for(alone)
+        own_bytes = _BYTES_OF_SOLVER * watershed.cells_of(middling)
         return {
             "solver_cpu_s": hosts.total("client_cpu_s") / runs,
-            "solver_bytes": int(hosts.total("peak_bytes") - own_bytes),
+            "solver_bytes": int(alone.total("peak_bytes") - own_bytes),
             "server_cpu_s": (after.cpu_s - before.cpu_s) / runs,
-            "sent_bytes": study.rank_totals()["bytes_received"] / runs,
+            "sent_bytes": sent / runs,
             "written_bytes": (after.written_bytes - before.written_bytes) / runs,
         }
 
 
 def compare_domains(watershed: Watershed) -> Figures:
-    whole = cost_of_ordinary_runs(watershed)
-    tenth = cost_of_ordinary_runs(replace(watershed, cells=watershed.cells // 10))
-    return {"ordinary_run": whole, "growth": {name: whole[name] / tenth[name] for name in whole}}
+    watershed = replace(watershed, footprint=2 * watershed.footprint, runs=100)  # the mean of all
+    whole = cost_of_runs(watershed)
+    tenth = cost_of_runs(replace(watershed, cells=watershed.cells // 10))
+    return {"mean_run": whole, "growth": {name: whole[name] / tenth[name] for name in whole}}
 
 
 def check(watershed: Watershed, runs: Array, field: int, cells: Array, served: Array) -> int:

@@ -241,14 +241,7 @@ class BinnedCosts final : public FieldCosts {
 }  // namespace
 
 double footprint_share(const Study& study, const Layout& layout, const Field& field) {
-  const auto is_dry_outside = [&](const Source& source) {
-    const double outside = source.outside.value_or(0);
-    return source.place != field.place || outside == 0 || std::isnan(outside) ||
-           outside == source.missing;
-  };
-  if (!takes_footprints(layout, field.place) ||
-      !std::ranges::all_of(layout.sources, is_dry_outside))
-    return 1;
+  if (!is_dry_outside_footprints(layout, field)) return 1;
   return study.runs.footprint_share.value_or(kGuessedFootprintShare);
 }
 

@@ -7,6 +7,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <fstream>
 #include <iostream>
 #include <mutex>
 #include <nlohmann/json.hpp>
@@ -49,6 +50,16 @@ struct Plan {
   }
 };
 
+// getrusage() would include that of the process which started this one.
+uint64_t peak_bytes() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "VmHWM:";) {
+  }
+  uint64_t kibibytes = 0;
+  status >> kibibytes;
+  return kibibytes * 1024;
+}
+
 class Host {
  public:
   Host(const Plan& plan, int record) : plan_(plan), record_(record) {}
@@ -65,13 +76,11 @@ class Host {
   }
 
   nlohmann::json summary() const {
-    rusage usage;
-    getrusage(RUSAGE_SELF, &usage);
     const double cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
     return {{"given_up", given_up_.load()},
             {"solver_cpu_s", solver_cpu_s_.load()},
             {"client_cpu_s", cpu_s - solver_cpu_s_},
-            {"peak_bytes", usage.ru_maxrss * 1024}};
+            {"peak_bytes", peak_bytes()}};
   }
 
   bool succeeded() const { return given_up_ == 0; }

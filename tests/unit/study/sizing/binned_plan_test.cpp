@@ -111,6 +111,16 @@ Study watershed() {
   return study;
 }
 
+TEST(BinnedPlan, ShardsAreWiderWhereFootprintsLeaveThemDry) {
+  Study study = watershed();
+  EXPECT_EQ(study.fresh_layout().shards(), 48);
+  study.sources[0].outside = 1250;
+  EXPECT_EQ(study.fresh_layout().shards(), 192);
+  study = watershed();
+  study.fields[0].error.reset();  // so that every cell has a state
+  EXPECT_EQ(study.fresh_layout().shards(), 192);
+}
+
 TEST(BinnedPlan, RunsAndKeptValuesAreSizedByFootprints) {
   Study study = watershed();
   const auto needs = [&] { return needs_of(study, study.fresh_layout()); };
