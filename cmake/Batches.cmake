@@ -58,7 +58,7 @@ endfunction()
 # tests/sim/test_planted_bugs.py replaces single files of rank, coordinator and protocol. And the
 # estimator's files take their time for their own code, not for their headers.
 quorra_batches(quorra_api_client)
-quorra_batches(quorra_api_export file_seal netcdf_writer)
+quorra_batches(quorra_api_export blocks export file_seal netcdf_writer summary)
 quorra_batches(quorra_api_service definition_routes layers route_context status_routes)
 quorra_batches(quorra_cli_node follower)
 quorra_batches(quorra_cli_operate given_file original stopping supervisors turn)

@@ -157,6 +157,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Exporting at the disk's speed](export-speed.md): reading while the disk writes.
 - [Exact maps from wet values](exact-maps.md): windows on disk.
 - [What an edit is](edits.md): the difference from the file that was last given.
+- [Later questions](later-questions.md): conditions, totals and buildings from kept values, with bounds for rounded ones.
 - [Weights](weights.md): applied when a map is read, and why a withdrawn run's rate is missing.
 
 ## Knowing that it works

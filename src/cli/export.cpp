@@ -116,13 +116,38 @@ void export_if_stale(const std::string& path) {
   }
 }
 
+// These have no gain to measure, and no default. See journal/later-questions.md.
+void add_question_options(CLI::App& app, api::Question& question, CLI::Option* file) {
+  const auto add = [&](const char* name, auto& value, const char* form, const char* meaning) {
+    return app.add_option(name, value, meaning)
+        ->type_name(form)
+        ->allow_extra_args(false)
+        ->needs(file)
+        ->group("Questions about kept fields");
+  };
+  add("--where", question.where, "CONDITION", "Only the runs that meet it, such as 'width > 100'");
+  add("--expression", question.expressions, "NAME=TEXT", "A new field, worked out in each run");
+  add("--total", question.totals, "NAME=TEXT",
+      "Its sum in each run, over the mesh or each feature");
+  add("--data", question.data, "NAME=FILE",
+      "A value for each cell: a raster, a .npy file, or FILE.nc:VARIABLE");
+  CLI::Option* const at =
+      add("--at", question.at, "FILE", "A row for each point, line or polygon of a GIS file");
+  add("--layer", question.layer, "NAME", "That file's layer, if it has several")->needs(at);
+  add("--id", question.id, "COLUMN", "The column that names each feature (default: name, or id)")
+      ->needs(at);
+  add("--add-up", question.add_up, "FIELD", "Also FIELD_sum, each run's sum over the features")
+      ->delimiter(',')
+      ->needs(at);
+}
+
 Command::Action define_export(CLI::App& app) {
   const auto directory = add_directory_option(app);
   const auto options = std::make_shared<api::ExportOptions>();
   const auto if_stale = std::make_shared<bool>();
   CLI::Option* const file = app.add_option("file", options->file,
                                            "NAME.nc for NetCDF, NAME.tif for GeoTIFF, NAME.gpkg "
-                                           "for outlines, NAME.csv for the gauges, or NAME.xmf "
+                                           "for outlines, NAME.csv for gauges or --at, or NAME.xmf "
                                            "for ParaView (default: the study's maps.nc)");
   CLI::Option* const choices[] = {
       file,
@@ -167,6 +192,7 @@ Command::Action define_export(CLI::App& app) {
                      "Also the probability of exceeding these values")
           ->delimiter(',')
           ->allow_extra_args(false)};
+  add_question_options(app, options->question, file);
   CLI::Option* const stale =
       app.add_flag("--if-stale", *if_stale, "Do nothing if the study's maps.nc is up to date");
   for (CLI::Option* choice : choices) stale->excludes(choice);

@@ -13,6 +13,7 @@ from quorra.errors import (
     Unavailable,
 )
 from quorra.hazard import hazard_curve
+from quorra.questions import ask
 from quorra.results import at_resolution, open, window
 from quorra.solver import Run, attach
 
@@ -30,6 +31,7 @@ __all__ = [
     "RunsFailed",
     "Study",
     "Unavailable",
+    "ask",
     "at_resolution",
     "attach",
     "hazard_curve",

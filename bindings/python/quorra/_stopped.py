@@ -158,6 +158,7 @@ class _Opener:
                 (name, axis.size, maps.variables[name].__dict__)
                 for name, axis in maps.dimensions.items()
                 if name.endswith("cell") and name in maps.variables
+                if maps.variables[name][-1] == axis.size - 1  # unlike a window's
             ]
 
     def __call__(self, mode: str) -> _Share:
@@ -269,10 +270,17 @@ def _fresh_maps(directory: Path, percentiles: Sequence[float]) -> xr.Dataset:
     if {*percentiles} <= {*maps.percentile.values}:
         return maps.sel(percentile=percentiles) if percentiles else maps
     maps.close()
+    return exported(directory, f"--percentile={','.join(map(str, percentiles))}")
+
+
+def exported(
+    directory: Path, *options: str, refusal: type[QuorraError] = QuorraError
+) -> xr.Dataset:
+    """From a temporary file, which goes once nothing can read it."""
     folder = Path(tempfile.mkdtemp(prefix="quorra-percentiles-"))
     file = _Scratch(folder / "maps.nc")
     weakref.finalize(file, _remove, folder, os.getpid())
-    run_program(directory, "export", file, f"--percentile={','.join(map(str, percentiles))}")
+    run_program(directory, "export", file, *options, refusal=refusal)
     with _NETCDF:
         return xr.open_dataset(file, engine=_SavedStudy)
 

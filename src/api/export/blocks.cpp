@@ -7,10 +7,10 @@
 
 #include "api/client/access.h"
 #include "api/client/decoding.h"
+#include "api/export/block_layers.h"
+#include "api/export/block_source.h"
 #include "api/export/error_survey.h"
-#include "api/export/flat_maps.h"
 #include "api/export/hdf5.h"
-#include "api/reader/map_reader.h"
 #include "study/read_grain.h"
 
 namespace quorra::api {
@@ -21,43 +21,6 @@ constexpr size_t kBlockBytes = 24 << 20;
 constexpr size_t kFetchers = 8;
 constexpr size_t kFewestShardsInBlock = 4;
 constexpr size_t kMostRowsInBlock = 4096;  // of a window
-
-// What a block of maps asks the API for: only the statistics and planes that the file has.
-struct Layers {
-  struct Map {
-    const Variable& variable;
-    size_t index;             // as for places_along()
-    size_t statistic, plane;  // places in the lists
-  };
-
-  Layers(const Contents& contents, const Block& block) {
-    constexpr const char* kPlaneNames[] = {
-        "estimate", "lower", "upper", "rank_error", "confidence_lower", "confidence_upper"};
-    const study::FieldSpec& field = block.field;
-    for (const Variable& variable : kVariables) {
-      if (variable.of_change != block.of_change) continue;
-      const size_t count = contents.count(field, variable) / places_in(contents.splits(field));
-      for (size_t i = 0; i < count; ++i) {
-        const size_t index = block.split * count + i;
-        if (!is_chosen(contents, flat_name(contents, field, variable, index))) continue;
-        const std::string statistic = std::string(about(variable.kind).name) +
-                                      contents.argument_text(field, variable.kind, i);
-        maps.push_back({variable, index, place_among(statistics, statistic),
-                        place_among(planes, kPlaneNames[size_t(variable.plane)])});
-      }
-    }
-  }
-
-  // Adds the name if it is new.
-  static size_t place_among(std::vector<std::string>& names, const std::string& name) {
-    const size_t place = std::ranges::find(names, name) - names.begin();
-    if (place == names.size()) names.push_back(name);
-    return place;
-  }
-
-  std::vector<std::string> statistics, planes;
-  std::vector<Map> maps;
-};
 
 // How a field's cells in the file may be cut into blocks.
 struct Grain {
@@ -128,41 +91,6 @@ std::vector<Block> plan_blocks(const Contents& contents, const MapFile& file) {
   return blocks;
 }
 
-// The ranks, or else the leader: it waits out longer faults, and may be all that can be reached.
-class BlockSource {
- public:
-  BlockSource(const study::StudyDirectory& directory, const StudyInfo& study_info,
-              const Hurry& hurry)
-      : leader(api_access(directory), kExportTimeout, hurry),
-        ranks_(directory, study_info, hurry) {}
-
-  Buffer get(const std::string& target) {
-    std::string trouble;
-    if (failures_ < kMostFailures) try {
-        Buffer answer = ranks_.get(fmt::format("{}&bookmark={}", target, leader.bookmark()));
-        failures_ = 0;
-        return answer;
-      } catch (const ApiError& error) {
-        ++failures_;
-        trouble = error.what();
-      }
-    Buffer answer = Buffer::copy_of(bytes_of(leader.get_bytes(target)));
-    static std::atomic_flag warned;
-    if (failures_ == kMostFailures && !warned.test_and_set()) {
-      fmt::print(stderr, "warning: reading through a coordinator, which is slower: {}\n", trouble);
-    }
-    return answer;
-  }
-
-  ApiClient leader;
-
- private:
-  static constexpr int kMostFailures = 2;  // in a row
-
-  MapReader ranks_;
-  int failures_ = 0;
-};
-
 // Fetches blocks on several threads, each from its own stretch of the mesh and so its own ranks.
 class BlockFetcher {
  public:
@@ -197,7 +125,11 @@ class BlockFetcher {
       const Buffer answer = source.get(target_of(block, layers));
       const std::lock_guard lock(mutex_);
       if (failure_) return;
-      store(block, layers, values_in(answer, block, layers));
+      if (const ByteView values = values_in(answer, block, layers); block.runs > 0) {
+        write_runs(contents_, block, values, file_, &MapFile::write_kept);
+      } else {
+        layers.write(block, values, file_);
+      }
       if (progress_) progress_(1.0 * ++done_ / blocks_.size());
     }
   } catch (...) {
@@ -251,16 +183,6 @@ class BlockFetcher {
          {"shape", {layers.statistics.size(), layers.planes.size(), block.steps, block.cells}}});
   } catch (const CorruptData& fault) {
     throw ApiError::bad_answer("/v1/maps", fault.what());
-  }
-
-  void store(const Block& block, const Layers& layers, ByteView values) {
-    if (block.runs > 0) return write_runs(contents_, block, values, file_, &MapFile::write_kept);
-    const size_t layer_bytes =
-        block.steps * block.cells * estimator::value_bytes(block.field.precision);
-    for (const auto& [variable, index, statistic, plane] : layers.maps) {
-      const size_t layer = statistic * layers.planes.size() + plane;
-      file_.write(block, variable, index, values.data() + layer * layer_bytes);
-    }
   }
 
   const Contents& contents_;

@@ -2,27 +2,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <regex>
-
+#include "api/export/csv_cells.h"
 #include "api/export/draft.h"
-#include "api/export/flat_maps.h"
 #include "platform/os/descriptor_limit.h"
 
 namespace quorra::api {
 namespace {
-
-// A spreadsheet would take some texts for formulas. In much of Europe, it splits them at a ';'.
-std::string as_text(const std::string& text) {
-  static const std::regex kFormula("(^|;)( *[-=+@\t\r])");
-  return in_quotes(std::regex_replace(text, kFormula, "$1'$2"));
-}
-
-// With just the digits that give it back.
-std::string as_number(double value, const study::Field& field) {
-  if (std::isnan(value)) return "";
-  return field.precision == estimator::Precision::kFloat32 ? fmt::to_string(float(value))
-                                                           : fmt::to_string(value);
-}
 
 std::string name_of_gauge(const study::FieldSpec& field, size_t gauge) {
   const std::vector<std::string>& names = field.gauge_labels.names;
@@ -34,14 +19,14 @@ class CsvFile final : public MapFile {
   CsvFile(const std::filesystem::path& path, const Contents& contents)
       : contents_(contents), file_(open_file(path.c_str(), O_WRONLY)) {
     if (!file_) throw std::runtime_error(error_text());
-    if (!is_ascii()) put("\xEF\xBB\xBF");  // or Excel would not take it for UTF-8
+    if (!is_ascii()) put(kByteOrderMark);
     put("field,units,gauge,id,step,time,time_units,epoch,runs,failed_runs,");
     if (contents.scenarios().count() > 1) put("scenario,");
-    put(contents.gauge_values ? "run,value"
-                              : fmt::format("p{}{}", fmt::join(contents.percentiles, ",p"),
-                                            sets_ > 0 ? ",weights,withdrawn_runs" : ""));
-    for (size_t set = 0; set < sets_ && contents.gauge_values; ++set)
-      put(",run_weight" + labels_at(contents.weight_axes, set));
+    put(contents.gauge_values
+            ? "run,value"
+            : fmt::format("p{}{}", fmt::join(contents.percentiles, ",p"),
+                          contents.study.weights.empty() ? "" : ",weights,withdrawn_runs"));
+    if (contents.gauge_values) put(run_weight_heads(contents));
     put(has_warnings_ ? ",warning\n" : "\n");
   }
 
@@ -60,11 +45,7 @@ class CsvFile final : public MapFile {
         const RunId id = contents_.runs.ids()[block.first_run + run];
         rows += fmt::format("{}{},{},{}", start, scenario_cells_[contents_.scenarios().of(id)], id,
                             as_number(numbers[run * block.steps + step], block.field));
-        for (size_t set = 0; set < sets_; ++set)
-          rows += fmt::format(
-              ",{}",
-              contents_.run_weights[set * contents_.manifest.size() + block.first_run + run]);
-        rows += end;
+        rows += run_weight_cells(contents_, block.first_run + run) + end;
       }
       put(rows);
     }
@@ -91,23 +72,9 @@ class CsvFile final : public MapFile {
   }
 
   std::string start_of_row(const study::FieldSpec& field, size_t gauge, size_t step) const {
-    const auto& time = field.time;
-    return fmt::format(
-        "{},{},{},{},{},{},{}", field.name, as_text(field.units), name_of_gauge(field, gauge),
-        field.gauges[gauge], contents_.steps_skipped(field) + step,
-        time ? fmt::format("{},{}", time->at(step), as_text(time->units)) : ",", contents_.epoch);
-  }
-
-  // For each scenario, the cells that count its runs and name it.
-  std::vector<std::string> describe_scenarios() const {
-    const estimator::Scenarios& scenarios = contents_.scenarios();
-    std::vector<std::string> cells;
-    for (uint32_t i = 0; i < scenarios.count(); ++i) {
-      cells.push_back(fmt::format(",{},{}{}", scenarios.runs_of(i, contents_.manifest).size(),
-                                  scenarios.runs_of(i, contents_.failed).size(),
-                                  scenarios.count() > 1 ? "," + as_text(scenarios.names[i]) : ""));
-    }
-    return cells;
+    return fmt::format("{},{},{},{},{}", field.name, as_text(field.units),
+                       name_of_gauge(field, gauge), field.gauges[gauge],
+                       step_cells(contents_, field, step));
   }
 
   std::string caveats_of(const study::Field& field) const {
@@ -119,18 +86,6 @@ class CsvFile final : public MapFile {
     return has_warnings_ ? "," + in_quotes(caveats_of(field)) : "";
   }
 
-  // The set that weights a row's percentiles, and how many runs they leave out.
-  std::string end_of_row(const study::Field& field, size_t split, uint32_t scenario) const {
-    const study::Study& study = contents_.study;
-    const study::Weights& weights = study.weights;
-    if (weights.empty()) return warning_cell(field) + "\n";
-    const bool kept = std::ranges::find(study.fields, field.name, &study::Field::name)->keep_values;
-    return fmt::format(
-        ",{},{}{}\n", weights.apply_to(field.name) ? weights.sets[split % weights.sets.size()] : "",
-        kept ? contents_.scenarios().runs_of(scenario, weights.withdrawn).size() : 0,
-        warning_cell(field));
-  }
-
   void put_bands(const study::FieldSpec& field, size_t gauge, size_t split) {
     const std::vector<double>& all = contents_.at_gauges.at(field.name);
     const size_t series = field.steps * field.gauges.size(),
@@ -139,7 +94,8 @@ class CsvFile final : public MapFile {
     const size_t scenario =
         split * contents_.scenarios().count() / places_in(contents_.splits(field));
     const auto values = std::span(all).subspan(split * each, each);
-    const std::string end = end_of_row(field, split, scenario);
+    const std::string end =
+        weight_cells(contents_, field, split, scenario) + warning_cell(field) + "\n";
     std::string rows;
     for (size_t step = 0; step < field.steps; ++step) {
       rows += start_of_row(field, gauge, step) + scenario_cells_[scenario];
@@ -155,8 +111,7 @@ class CsvFile final : public MapFile {
   }
 
   const Contents& contents_;
-  const size_t sets_ = contents_.study.weights.empty() ? 0 : places_in(contents_.weight_axes);
-  const std::vector<std::string> scenario_cells_ = describe_scenarios();
+  const std::vector<std::string> scenario_cells_ = scenario_cells(contents_);
   const bool has_warnings_ = std::ranges::any_of(
       contents_.fields, [this](const study::Field& field) { return !caveats_of(field).empty(); });
   const Descriptor file_;

@@ -13,6 +13,7 @@
 #include "api/export/flat_maps.h"
 #include "api/export/gauges.h"
 #include "api/export/hdf5.h"
+#include "api/export/questions/answer.h"
 #include "api/service/basis.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -196,14 +197,14 @@ std::string meaning_of(const study::Study& study) {
 // All that does not depend on the epoch.
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& whole,
                        const WindowedStudy& part, const ExportOptions& options,
-                       const Format& format) {
+                       const Format& format, const Answer* answer) {
   const study::Study& study = part.study;
   Contents contents = {.study = study,
                        .windows = part.windows,
                        .whole_study = whole,
-                       .layout = directory.layout(),
+                       .layout = answer ? answer->layout() : directory.layout(),
                        .options = options,
-                       .fields = choose_fields(study, options.fields),
+                       .fields = answer ? study.fields : choose_fields(study, options.fields),
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles
                                                                   : ascending(options.percentiles),
                        .thresholds = ascending(study.estimator.thresholds, options.thresholds),
@@ -220,7 +221,8 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   }
   contents.gauge_values =
       format.has_maps() ? !format.flat && !options.without_values : options.each_run;
-  if (!format.has_maps()) keep_fields_with_gauges(contents);
+  contents.gauge_values &= !answer;
+  if (!format.has_maps() && !answer) keep_fields_with_gauges(contents);
   if (format.flat) choose_maps(contents, options.maps);
   for (study::FieldSpec& field : contents.fields) {
     if (options.step) cut_down_to_step(field, *options.step);
@@ -229,7 +231,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
     keep_fields_that_share_axes(contents, !options.fields.empty() || !options.maps.empty());
   contents.meshes.resize(study.places.size());
   for (uint32_t place = 0; place < study.places.size() && format.has_maps(); ++place) {
-    if (format.flat && place != contents.fields.front().place) continue;
+    if (format.flat ? place != contents.fields.front().place : !contents.has_place(place)) continue;
     std::optional<study::Mesh>& mesh = contents.meshes[place];
     mesh = load_mesh(study, place, format.flat);
     if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
@@ -282,9 +284,13 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
       study::study_of(published ? published->definition : directory.definition(), directory);
   const Format format = format_of(options);
   const bool as_xdmf = format.is_xdmf();
-  const WindowedStudy part =
-      cut_down_to_window(study, choose_fields(study, options.fields), options.window);
-  Contents contents = plan_contents(directory, study, part, options, format);
+  const auto answer =
+      is_a_question(study, options) ? std::make_unique<Answer>(directory, study, options) : nullptr;
+  WindowedStudy part =
+      answer ? cut_down_to_window(answer->study(), answer->study().fields, options.window)
+             : cut_down_to_window(study, choose_fields(study, options.fields), options.window);
+  Contents contents = plan_contents(directory, answer ? answer->study() : study, part, options,
+                                    format, answer.get());
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
   const nlohmann::json snapshot = client.get("/v1/snapshot");
@@ -302,20 +308,21 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
   contents.runs = RunOrder(contents.manifest);
-  const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
-  const bool is_deflated = format.create == create_netcdf && contents.has_footprints();
-  make_room(arrays,
-            format.has_maps() ? map_bytes(contents) / (is_deflated ? kBestDeflation : 1) : 0);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
   snapshot.at("uncounted_by_scenario").get_to(contents.uncounted_by_scenario);
   snapshot.at("failed").get_to(contents.failed);
+  answer ? answer->prepare(contents, part.study.weights, client, hurry)
+         : fetch_weights(client, contents);
+  const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
+  const bool is_deflated = format.create == create_netcdf && contents.has_footprints();
+  make_room(arrays,
+            format.has_maps() ? map_bytes(contents) / (is_deflated ? kBestDeflation : 1) : 0);
   if (!contents.lacks_parameters) {
     const uint32_t planned = layout.estimator.planned_runs;
     contents.parameters = parameters_of(contents.runs.ids(), study, planned);
     contents.failed_parameters = parameters_of(contents.failed, study, planned);
   }
-  fetch_weights(client, contents);
   for (const study::FieldSpec& field : contents.fields) {
     contents.at_gauges[field.name] = fetch_gauges(client, contents, field);
     if (!field.tolerance || !contents.tolerance_verdict.empty()) continue;
@@ -329,7 +336,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   const MapsIdentity identity = identity_of_maps(
       directory, study, {contents.planned_runs, contents.failed, contents.uncounted_by_scenario},
       snapshot.value("epoch_bookmark", ""));
-  if (options.fields.empty() && options.percentiles.empty() && !options.step &&
+  if (!answer && options.fields.empty() && options.percentiles.empty() && !options.step &&
       options.window.empty() && format.create == create_netcdf && !options.without_values &&
       !contents.lacks_parameters) {
     contents.study_id = directory.id();
@@ -355,24 +362,28 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                     options.file.string(), arrays.string(), namesake.string()));
   }
   // The ranks work this out while the file is being laid out.
-  auto judged =
-      std::async(std::launch::async, [&] { return fetch_accuracy(directory, contents, hurry); });
+  auto judged = std::async(std::launch::async, [&] {
+    return answer ? Json() : fetch_accuracy(directory, contents, hurry);
+  });
   auto surveyed = std::async(std::launch::async, [&] {
     return options.with_errors ? fetch_errors(directory, contents, hurry)
                                : std::vector<MapErrors>();
   });
   const Draft draft(arrays,
                     is_maps_file(arrays, directory) ? study::mode_within(directory.path()) : 0644);
-  const auto file = format.create(draft.path(), contents);
+  const auto file =
+      (answer && !format.has_maps() ? create_table : format.create)(draft.path(), contents);
   if (contents.gauge_values) fetch_gauge_values(client, contents, *file);
-  if (format.has_maps()) fetch_maps(directory, contents, *file, options.progress, hurry);
+  if (answer) answer->write(contents, *file);
+  if (format.has_maps() && !answer) fetch_maps(directory, contents, *file, options.progress, hurry);
   const nlohmann::json accuracy = judged.get();
   std::vector<MapErrors> errors = surveyed.get();
-  contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
+  if (!answer)
+    contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   file->close();
   if (format.create == create_netcdf) draft.seal();
   draft.sync();
-  if (format.create == create_netcdf && version_of(options.file) != replaces &&
+  if (format.create == create_netcdf && version_of(options.file) != replaces && !answer &&
       has_sound_seal(options.file) && netcdf_is_later(options.file, contents)) {
     throw UserError(fmt::format("{} has been written with later maps meanwhile, and is left so.",
                                 options.file.string()));
@@ -423,13 +434,22 @@ void check_options(const ExportOptions& options) {
             "--resolution is for a GeoTIFF.\n  End the file's name in .tif.");
   refuse_if(format.is_xdmf() && options.file.filename().string().find(':') != std::string::npos,
             "XDMF's readers cut a file's name at a colon.\n  Choose a name without one.");
-  refuse_if(options.each_run && format.has_maps(),
+  const Question& question = options.question;
+  refuse_if(format.flat && !question.at.empty(),
+            "--at makes a table.\n  End the file's name in .csv, or in .nc without --gis.");
+  refuse_if(!question.data.empty() && question.expressions.empty() && question.totals.empty(),
+            "--data is for an expression.\n  Use its name in --expression or --total.");
+  refuse_if(options.each_run && options.without_values,
+            "--each-run and --without-values contradict each other.");
+  refuse_if(options.each_run && (question.empty() ? format.has_maps() : format.flat),
             "--each-run is for the gauges.\n  End the file's name in .csv.");
   const std::vector<double>& window = options.window;
   refuse_if(
       !window.empty() && !(window.size() == 4 && window[0] <= window[2] && window[1] <= window[3]),
       "--window takes four numbers: the least x and y, and then the greatest.\n  An example "
       "is --window 3000,500,4000,1500.");
+  refuse_if(!window.empty() && !(question.at.empty() && question.totals.empty()),
+            "--window is for maps.\n  For a total over part of the mesh, give --at a polygon.");
   refuse_if(!window.empty() && !format.has_maps(),
             "--window is for maps, and a CSV file has only the gauges.\n  Leave it out.");
   const double resolution = options.resolution.value_or(1);
@@ -447,6 +467,8 @@ void check_options(const ExportOptions& options) {
 Exported export_maps(const study::StudyDirectory& directory, const ExportOptions& options) try {
   if (!options.window.empty() && is_maps_file(options.file, directory))
     throw UserError("the study's own maps.nc holds every cell.\n  Give --window another file.");
+  if (!options.question.empty() && is_maps_file(options.file, directory))
+    throw UserError("maps.nc holds the study's own maps.\n  Give the answer's file another name.");
   const Hurry hurry = [&options] { return !options.why_give_up().empty(); };
   ApiClient client(api_access(directory), kExportTimeout, hurry);
   while (true) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "api/export/map_errors.h"
+#include "api/export/questions/question.h"
 #include "study/directory/directory.h"
 
 namespace quorra::api {
@@ -32,6 +33,7 @@ struct ExportOptions {
   bool without_values = false;  // leaves out those of keep_values and of the gauges
   bool each_run = false;        // in a CSV file, in place of the percentiles
   bool with_errors = false;     // fills Exported::errors, for a report
+  Question question;
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
   // Asked often while an answer is late, from any thread. Gives a reason to stop waiting for good,

@@ -190,7 +190,18 @@ struct Contents {
   std::string study_id;
   MapsIdentity identity;
   std::string basis;  // basis_of(), as JSON
+  // These are empty unless the file answers a question (questions/answer.h).
+  std::vector<std::pair<std::string, std::string>> question;
+  std::string question_warning;
+  struct {
+    std::vector<std::string> names;
+    std::vector<double> on_mesh;
+  } features;
 
+  // An answer leaves out the places that it is not about.
+  bool has_place(uint32_t place) const {
+    return options.question.empty() || std::ranges::count(fields, place, &study::Field::place) > 0;
+  }
   const estimator::Scenarios& scenarios() const { return study.design.scenarios; }
   // One for each map of this kind that a field has at each step.
   std::vector<double> arguments(const study::Field& field, estimator::Statistic::Kind kind) const {
@@ -274,7 +285,8 @@ inline std::string warning_about(const Contents& contents) {
   std::vector<std::string> names;
   for (const study::FieldSpec& field : contents.fields) names.push_back(field.name);
   std::vector<std::string> all = {contents.verdict.outside > 0 ? contents.verdict.text : "",
-                                  study::caveats(contents.layout, contents.study.weights, names)};
+                                  study::caveats(contents.layout, contents.study.weights, names),
+                                  contents.question_warning};
   if (contents.lacks_parameters) {
     all.emplace_back(
         "The runs' parameters are left out, since their design.table could not be found.");
@@ -337,6 +349,7 @@ inline Facts facts_about(const Contents& contents) {
   }
   for (const study::FieldSpec& field : contents.fields)
     facts.emplace_back(field.name + "_compare_with", field.compare_with);
+  for (const auto& fact : contents.question) facts.push_back(fact);
   for (const auto& fact : facts_about_step(contents)) facts.push_back(fact);
   for (const auto& fact : facts_about_weights(contents)) facts.push_back(fact);
   for (size_t split = 0; split < contents.counted_rates.size(); ++split) {
@@ -401,6 +414,8 @@ MapsIdentity netcdf_identity(const std::filesystem::path& path);
 bool netcdf_is_later(const std::filesystem::path& path, const Contents& contents);
 // A table of the gauges alone.
 std::unique_ptr<MapFile> create_csv(const std::filesystem::path& path, const Contents& contents);
+// A table of the features and totals of a question.
+std::unique_ptr<MapFile> create_table(const std::filesystem::path& path, const Contents& contents);
 // The rest need contents as flat_maps.h prepares them. The first three throw UserError if the mesh
 // does not suit them.
 std::unique_ptr<MapFile> create_geotiff(const std::filesystem::path& path,

@@ -142,6 +142,7 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
   put_text(NC_GLOBAL, "Conventions", conventions);
   for (const auto& [name, text] : facts_about_step(contents))
     put_text(NC_GLOBAL, name.c_str(), text);
+  for (const auto& [name, text] : contents.question) put_text(NC_GLOBAL, name.c_str(), text);
   const size_t percentiles = contents.percentiles.size();
   fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
        [&](size_t i) { return contents.percentiles[i]; });

@@ -61,4 +61,11 @@ LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot,
   return plan;
 }
 
+void show_layer(const study::Absence& absence, const estimator::Statistic& statistic, Plane plane,
+                MutableBytes values) {
+  if (about(statistic.kind).unitless || plane == Plane::kRankErrorBound) return;
+  const bool is_lower = plane == Plane::kLower || plane == Plane::kConfidenceLower;
+  absence.show(values, plane == Plane::kEstimate ? 0 : is_lower ? -1 : 1);
+}
+
 }  // namespace quorra::api

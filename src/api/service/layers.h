@@ -6,6 +6,7 @@
 #include "api/service/selection.h"
 #include "api/service/weights.h"
 #include "estimator/confidence.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 
@@ -28,5 +29,9 @@ struct LayerPlan {
 LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot,
                       const ScenarioChoice& scenario, uint32_t field, const study::Design& design,
                       const std::optional<RunWeights>& weights = {});
+
+// Turns a layer's stored numbers for dry ground and for never into those that readers are shown.
+void show_layer(const study::Absence& absence, const estimator::Statistic& statistic,
+                estimator::Plane plane, MutableBytes values);
 
 }  // namespace quorra::api

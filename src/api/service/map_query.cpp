@@ -170,15 +170,10 @@ class MapQuery final : public Query {
   size_t cell_bytes() const { return selection_.layers() * width_; }
 
   void show(size_t layer, MutableBytes values) const {
-    using enum estimator::Plane;
     const size_t planes = selection_.planes.size();
-    const estimator::Plane plane = selection_.planes[layer % planes];
-    if (about(selection_.statistics[layer / planes].kind).unitless || plane == kRankErrorBound ||
-        scenario_.compares())
-      return;
-    absence_.show(values, plane == kEstimate                             ? 0
-                          : plane == kLower || plane == kConfidenceLower ? -1
-                                                                         : 1);
+    if (scenario_.compares()) return;
+    show_layer(absence_, selection_.statistics[layer / planes], selection_.planes[layer % planes],
+               values);
   }
 
   void fill(size_t layer, double value) {

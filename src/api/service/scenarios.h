@@ -9,6 +9,9 @@ class ScenarioChoice {
  public:
   // Throws a 400 if the study has several, and the call names none: none is shown by default.
   ScenarioChoice(const estimator::Scenarios& scenarios, const Call& call);
+  ScenarioChoice(const estimator::Scenarios& scenarios, uint32_t index,
+                 std::optional<uint32_t> baseline = {})
+      : scenarios_(scenarios), index_(index), baseline_(baseline) {}
 
   uint32_t index() const { return index_; }
   bool is_one_of_several() const { return scenarios_.count() > 1; }

@@ -5,8 +5,9 @@
 
 #include "estimator/exact_series.h"
 #include "estimator/moments/moments.h"
+#include "estimator/weighted_reader.h"
 #include "rank/fields/coded_maps.h"
-#include "rank/fields/weighted_reader.h"
+#include "study/dry_value.h"
 
 namespace quorra::rank {
 namespace {
@@ -125,7 +126,9 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
                         std::span<const RunId> manifest, const AskedMaps& maps) {
   using Series = estimator::WeightedSeries<Real>;
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
-  WeightedReader<Real> reader(layout, read, manifest.size(), Real(scan.dry()));
+  estimator::WeightedReader<Real> reader(
+      maps.question, read.weighting.value(), manifest.size(), Real(scan.dry()),
+      study::Absence(layout, layout.fields[read.field]).stored_mark);
   reader.assign({});
   std::vector<std::pair<size_t, typename Series::Figures>>
       wanted;  // each with a dry series' answer

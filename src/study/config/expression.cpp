@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <boost/spirit/home/x3.hpp>
 #include <charconv>
+#include <cmath>
 #include <map>
+#include <utility>
 
 namespace quorra::study {
 namespace {
@@ -24,17 +26,37 @@ const std::map<std::string, std::pair<Operation, size_t>> kFunctions = {
     {"floor", {kFloor, 1}}, {"hypot", {kHypot, 2}}, {"min", {kMin, 2}}, {"max", {kMax, 2}},
     {"where", {kWhere, 3}}};
 
+// Spirit's own numbers can be off in the last place, which would move a threshold.
+double value_of(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double value = 0;
+  if (std::from_chars(text.begin(), text.end(), value).ec != std::errc() || !std::isfinite(value))
+    throw UserError(fmt::format("has {}, which no float64 can hold.", text));
+  return value;
+}
+
 // What the grammar's actions write to.
 struct Builder {
   Formula formula;
   std::vector<std::pair<std::string, size_t>> calls;  // that are open, with their arguments so far
 
-  // Spirit's own numbers can be off in the last place, which would move a threshold.
-  void number(const std::string& text) {
-    double value = 0;
-    if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc())
-      throw UserError(fmt::format("has {}, which no float64 can hold.", text));
-    formula.program.push_back({kNumber, value});
+  Curve curve;  // that is being read
+
+  void number(const std::string& text) { formula.program.push_back({kNumber, value_of(text)}); }
+  void x_of_curve(const std::string& text) { curve.xs.push_back(value_of(text)); }
+  void y_of_curve(const std::string& text) { curve.ys.push_back(value_of(text)); }
+
+  void close_curve(const std::string&) {
+    const auto [xs, ys] = std::exchange(curve, {});
+    if (xs.size() != ys.size()) {
+      throw UserError(fmt::format("gives interp {} xs and {} ys.\n  Give it a y for each x.",
+                                  xs.size(), ys.size()));
+    }
+    if (std::ranges::adjacent_find(xs, std::greater_equal()) != xs.end())
+      throw UserError("gives interp xs that do not ascend.\n  Make each greater than the last.");
+    for (size_t i = 0; i < xs.size(); ++i)
+      formula.program.insert(formula.program.end(), {{kKnot, xs[i]}, {kKnot, ys[i]}});
+    formula.program.push_back({kInterp, double(xs.size())});
   }
 
   void input(const std::string& name) {
@@ -46,7 +68,7 @@ struct Builder {
   void open(const std::string& name) {
     calls.emplace_back(name, 0);
     if (kFunctions.contains(name)) return;
-    std::vector<std::string> known;
+    std::vector<std::string> known = {"interp"};
     for (const auto& function : kFunctions) known.push_back(function.first);
     throw UserError(fmt::format("calls {}, which is not a known function.\n  Use one of: {}.", name,
                                 fmt::join(known, ", ")));
@@ -95,9 +117,14 @@ const x3::rule<class Factor> factor;
 const auto kCall = &(kName >> '(') >>
                    (tell(kName, &Builder::open) > '(' > tell(either, &Builder::argument) % ',' >
                     tell(x3::lit(')'), &Builder::close));
-const auto kAtom = kCall | tell(kName, &Builder::input) | tell(x3::double_, &Builder::number) |
-                   x3::lexeme['\'' > tell(+~x3::char_('\''), &Builder::input) > '\''] |
-                   ('(' > either > ')');
+auto list(void (Builder::*method)(const std::string&)) {
+  return x3::lit(',') > '[' > tell(x3::double_, method) % ',' > ']';
+}
+const auto kCurve = (word("interp") >> '(') > either > list(&Builder::x_of_curve) >
+                    list(&Builder::y_of_curve) > tell(x3::lit(')'), &Builder::close_curve);
+const auto kAtom =
+    kCurve | kCall | tell(kName, &Builder::input) | tell(x3::double_, &Builder::number) |
+    x3::lexeme['\'' > tell(+~x3::char_('\''), &Builder::input) > '\''] | ('(' > either > ')');
 const auto factor_def = then('-' > factor, kNegate) | ('+' > factor) |
                         (kAtom >> -then((x3::lit("**") | '^') > factor, kPower));
 const auto kProduct = factor >> *(then('*' > factor, kMultiply) | then('/' > factor, kDivide));
@@ -128,7 +155,7 @@ Formula parse_expression(const std::string& text) {
   }
   throw UserError(fmt::format(
       "cannot be read {}.\n  Write it like \"depth * (speed + 0.5)\", or \"where(0 < h and h < 2, "
-      "h^2, 0)\".",
+      "h^2, 0)\", or \"interp(h, [0, 1, 3], [0, 0.4, 1])\".",
       at == text.end() ? "to its end"
                        : fmt::format("from \"{}\" on", std::string(at, text.end()))));
 }

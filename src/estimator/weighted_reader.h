@@ -1,42 +1,40 @@
-// The weighted statistics of a kept field, with its dry mark, and as changes if the read compares.
+// The weighted statistics of a kept field, with its dry mark, or of its changes from a baseline.
 #pragma once
 
 #include "estimator/pairing.h"
-#include "protocol/wire/messages.h"
-#include "study/dry_value.h"
 
-namespace quorra::rank {
+namespace quorra::estimator {
 
 // Return levels and rates, for which a dry mark is the mildest outcome, whatever its number.
 template <class Real>
 class MarkedHazard {
  public:
-  using Series = estimator::WeightedSeries<Real>;
+  using Series = WeightedSeries<Real>;
 
-  MarkedHazard(const Series& series, Real mark, estimator::Side side)
+  MarkedHazard(const Series& series, Real mark, Side side)
       : series_(series),
         mark_(mark),
-        mildest_(std::numeric_limits<Real>::max() * (side == estimator::Side::kLow ? 1 : -1)) {}
+        mildest_(std::numeric_limits<Real>::max() * (side == Side::kLow ? 1 : -1)) {}
 
-  static bool is_wanted(const estimator::Statistic& statistic) {
-    return about(statistic.kind).needs == estimator::Option::kRates;
+  static bool is_wanted(const Statistic& statistic) {
+    return about(statistic.kind).needs == Option::kRates;
   }
 
   void assign(std::span<const typename Series::Wet> wet, Series::Key dry) {
     const auto ranked = [this](Series::Key key) {
-      return key == estimator::to_key(mark_) ? estimator::to_key(mildest_) : key;
+      return key == to_key(mark_) ? to_key(mildest_) : key;
     };
     wet_.clear();
     for (const auto [key, run] : wet) wet_.push_back({ranked(key), run});
     series_.assign(wet_, ranked(dry));
   }
 
-  Series::Figures read(const estimator::Statistic& statistic) {
+  Series::Figures read(const Statistic& statistic) {
     auto figures = series_.read(statistic);
     std::ranges::replace(figures, mildest_, mark_);
     // An interval that the mark's number would turn round has no mild end.
-    Real& lower = figures[size_t(estimator::Plane::kConfidenceLower)];
-    Real& upper = figures[size_t(estimator::Plane::kConfidenceUpper)];
+    Real& lower = figures[size_t(Plane::kConfidenceLower)];
+    Real& upper = figures[size_t(Plane::kConfidenceUpper)];
     if (lower > upper) (mildest_ > 0 ? upper : lower) = mildest_ * INFINITY;
     return figures;
   }
@@ -47,28 +45,28 @@ class MarkedHazard {
   std::vector<typename Series::Wet> wet_;
 };
 
-// Reads one series after another. It throws UserError if the read's weighting makes no sense.
+// Reads one series after another. It throws UserError if the weighting makes no sense.
 template <class Real>
 class WeightedReader {
  public:
-  using Series = estimator::WeightedSeries<Real>;
+  using Series = WeightedSeries<Real>;
   using Wet = typename Series::Wet;
 
-  // For a manifest of so many runs, which have `dry` where they are not wet.
-  WeightedReader(const study::Layout& layout, const wire::Read& read, uint32_t runs, Real dry)
-      : series_(std::get<estimator::MapQuestion>(read.question), read.weighting.value(), runs),
-        mark_(study::Absence(layout, layout.fields[read.field]).stored_mark) {
-    const estimator::Weighting& weighting = read.weighting.value();
+  // For a manifest of so many runs, which have `dry` where they are not wet. `mark` is the number
+  // that the field stores for dry ground, if it has one.
+  WeightedReader(const MapQuestion& question, const Weighting& weighting, uint32_t runs, Real dry,
+                 std::optional<Real> mark)
+      : series_(question, weighting, runs), mark_(mark) {
     if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
       pairing_.emplace(decode<std::vector<uint32_t>>(partners), series_, runs, dry, mark_);
-    dry_ = estimator::to_key(pairing_ ? 0 : dry);
-    const auto& statistics = std::get<estimator::MapQuestion>(read.question).statistics;
-    if (mark_ && !pairing_ && std::ranges::any_of(statistics, MarkedHazard<Real>::is_wanted))
+    dry_ = to_key(pairing_ ? 0 : dry);
+    if (mark_ && !pairing_ &&
+        std::ranges::any_of(question.statistics, MarkedHazard<Real>::is_wanted))
       hazard_.emplace(series_, *mark_, weighting.side);
   }
 
   const Series& series() const { return series_; }
-  Real dry() const { return estimator::to_value<Real>(dry_); }  // after subtract()
+  Real dry() const { return to_value<Real>(dry_); }  // after subtract()
   bool compares() const { return pairing_.has_value(); }
   // Only such runs' values may be given.
   bool needs(uint32_t run) const {
@@ -76,7 +74,7 @@ class WeightedReader {
   }
   bool is_subtracted(uint32_t run) const { return pairing_ && !series_.has_weight(run); }
 
-  // Turns a series' values into its changes, if the read compares.
+  // Turns a series' values into its changes, if the weighting has partners.
   void subtract(std::vector<Wet>& wet) {
     if (pairing_) pairing_->subtract(wet);
   }
@@ -87,11 +85,10 @@ class WeightedReader {
     if (hazard_) hazard_->assign(wet, dry_);
   }
 
-  Series::Figures read(const estimator::Statistic& statistic) {
+  Series::Figures read(const Statistic& statistic) {
     auto figures = hazard_ && MarkedHazard<Real>::is_wanted(statistic) ? hazard_->read(statistic)
                                                                        : series_.read(statistic);
-    if (mark_ && about(statistic.kind).needs == estimator::Option::kMoments && has_no_sum())
-      figures.fill(NAN);
+    if (mark_ && about(statistic.kind).needs == Option::kMoments && has_no_sum()) figures.fill(NAN);
     if (pairing_) pairing_->hide_unknown(figures);
     return figures;
   }
@@ -99,8 +96,8 @@ class WeightedReader {
  private:
   bool has_no_sum() const {
     const auto is_no_number = [this](typename Series::Key key) {
-      const Real value = estimator::to_value<Real>(key);
-      return pairing_ ? std::abs(value) == estimator::Pairing<Real>::kUnknown : value == mark_;
+      const Real value = to_value<Real>(key);
+      return pairing_ ? std::abs(value) == Pairing<Real>::kUnknown : value == mark_;
     };
     return (wet_.size() < series_.runs_with_weight() && is_no_number(dry_)) ||
            std::ranges::any_of(wet_, is_no_number, &Wet::key);
@@ -108,10 +105,10 @@ class WeightedReader {
 
   Series series_;
   const std::optional<Real> mark_;
-  std::optional<estimator::Pairing<Real>> pairing_;
+  std::optional<Pairing<Real>> pairing_;
   std::optional<MarkedHazard<Real>> hazard_;
   Series::Key dry_ = 0;
   std::span<const Wet> wet_;
 };
 
-}  // namespace quorra::rank
+}  // namespace quorra::estimator

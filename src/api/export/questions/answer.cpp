@@ -1,0 +1,322 @@
+#include "api/export/questions/answer.h"
+
+#include <fmt/format.h>
+
+namespace quorra::api {
+namespace {
+
+// Features are taken in several passes, if every run's value at each would need more.
+constexpr size_t kTallyBytes = 256 << 20;
+constexpr size_t kFeaturesInTask = 2048;
+
+std::vector<study::Piece> whole_cells(const KeptBlock& block) {
+  std::vector<study::Piece> pieces;
+  for (size_t i = 0; i < block.cells; ++i) pieces.push_back({block.first_cell + i});
+  return pieces;
+}
+
+// So that each pass reads few cells.
+void sort_by_first_cell(std::vector<uint32_t>& features, std::span<const study::Piece> pieces) {
+  std::vector<uint64_t> first(features.size(), UINT64_MAX);
+  for (const study::Piece& piece : pieces)
+    first[piece.feature] = std::min(first[piece.feature], piece.cell);
+  std::ranges::stable_sort(features, {}, [&](uint32_t feature) { return first[feature]; });
+}
+
+std::string about_missing_data(const AskedField& asked, const AskedStudy& all, uint64_t cells) {
+  if (std::ranges::none_of(asked.operands, [](const auto& one) { return bool(one.of_piece); }))
+    return "";
+  if (asked.kind == AskedField::Kind::kMap || asked.kind == AskedField::Kind::kTotal) {
+    uint64_t lacking = 0;
+    for (uint64_t cell = 0; cell < cells; ++cell) lacking += !asked.has_data_at({cell});
+    return lacking == 0
+               ? ""
+               : fmt::format("{} leaves out {} of the {} cells, for which its data have no value.",
+                             asked.field.name, lacking, cells);
+  }
+  const Features& features = all.features.value();
+  std::set<uint32_t> lacking;
+  for (const study::Piece& piece : features.pieces) {
+    if (!asked.has_data_at(piece)) lacking.insert(piece.feature);
+  }
+  if (lacking.empty()) return "";
+  return fmt::format(
+      "{} leaves out all or part of {} of the {} features, such as {}, where a column or its data "
+      "have no value.",
+      asked.field.name, lacking.size(), features.names.size(), features.names[*lacking.begin()]);
+}
+
+std::string error_of_answer(const std::vector<AskedField>& fields) {
+  std::set<std::string> rounded;
+  for (const AskedField& asked : fields) {
+    for (const study::FieldSpec& input : asked.kept) {
+      if (input.error) rounded.insert(input.name);
+    }
+  }
+  const std::string start =
+      "Each figure comes from every run's own value, and is exact for the values that were kept.";
+  if (rounded.empty()) return start;
+  return fmt::format(
+      "{} Those of {} were rounded, to within their absolute_error. The lower and upper bounds "
+      "allow for that in every cell at once, so they hold for the values that the solvers sent.",
+      start, fmt::join(rounded, ", "));
+}
+
+}  // namespace
+
+Answer::Answer(const study::StudyDirectory& directory, const study::Study& study,
+               const ExportOptions& options)
+    : directory_(directory),
+      real_(study),
+      options_(options),
+      asked_(study, directory.layout(), options) {}
+
+void Answer::prepare(Contents& contents, study::Weights& weights, ApiClient& client,
+                     const Hurry& hurry) {
+  KeptRuns& runs = runs_.emplace(directory_, real_, contents.epoch, contents.manifest, hurry);
+  if (runs.with_values().empty())
+    throw UserError("no run has counted yet, so there is nothing to ask.");
+  runs.progress = [this](double share) {
+    if (options_.progress) options_.progress(std::clamp(done_ + part_ * share, 1e-3, 1.0));
+  };
+  if (!contents.lacks_parameters) {
+    size_t count = std::max(contents.planned_runs, std::ranges::max(contents.manifest) + 1);
+    for (const std::vector<double>& rates : real_.weights.rates)
+      count = std::max(count, rates.size());
+    parameters_ = study::draw_parameters(real_.design, layout().estimator.planned_runs, count);
+    design_runs_ = count;
+  }
+  const Json holders = client.get(fmt::format("/v1/holders?epoch={}", contents.epoch));
+  for (const uint32_t field : holders.at("rounded_fields"))
+    narrowed_.insert(layout().fields.at(field).name);
+  if (asked_.condition) apply_condition(contents, weights);
+  describe(contents);
+}
+
+RunFigures Answer::total_of_each_run(const AskedField& asked, const std::string& name) {
+  if ((asked.kind != AskedField::Kind::kTotal && name != asked.sum) || asked.field.steps > 1) {
+    throw UserError(fmt::format(
+        "--where has {}, which is not one number for each run.\n  Use a total of a field with one "
+        "step, or with --at, the NAME_sum that --add-up makes.",
+        name));
+  }
+  Tally::Room room;
+  RunFigures figures;
+  const std::vector<KeptRuns::Run>& runs = runs_.value().with_values();
+  const Tally sum = add_up(asked, 0, [](auto, const Tally&) {});
+  sum.series_of(0, room).value_or(Series()).for_each(
+      runs.size(), NAN,
+      [&](size_t run, const RunFigure& figure) { figures[runs[run].id] = figure; });
+  return figures;
+}
+
+void Answer::apply_condition(Contents& contents, study::Weights& weights) {
+  if (contents.lacks_parameters)
+    throw UserError("--where needs the runs' parameters, and their design.table cannot be found.");
+  std::map<std::string, RunFigures> totals;
+  part_ = 0;
+  for (const std::string& name : asked_.condition.value().names) {
+    if (const AskedField* asked = asked_.find(name)) totals[name] = total_of_each_run(*asked, name);
+  }
+  const RunChoice choice = choose_runs(*asked_.condition, parameters_, design_runs_, totals);
+  const auto is_left_out = [&](RunId run) { return run < design_runs_ && choice.is_left_out[run]; };
+  KeptRuns& runs = runs_.value();
+  runs.choose(std::not_fn(is_left_out));
+  if (runs.with_values().empty()) {
+    throw UserError(
+        fmt::format("none of the {} counted runs meets --where \"{}\", so nothing was exported.",
+                    contents.manifest.size(), options_.question.where));
+  }
+  contents.question.emplace_back("where", options_.question.where);
+  contents.question.emplace_back("runs_before_where", std::to_string(contents.manifest.size()));
+  contents.manifest = runs.chosen();
+  // An event that fails the condition is not missing from the answer, even if its run has failed.
+  for (std::vector<double>& rates : weights.rates) {
+    for (RunId run = 0; run < rates.size(); ++run) rates[run] *= !is_left_out(run);
+  }
+  std::erase_if(weights.withdrawn, is_left_out);
+  for (const RunId run : contents.failed) {
+    uint32_t& uncounted = contents.uncounted_by_scenario.at(contents.scenarios().of(run));
+    if (is_left_out(run) && uncounted > 0) --uncounted, --contents.uncounted_runs;
+  }
+  std::erase_if(contents.failed, is_left_out);
+  if (choice.doubtful.empty()) return;
+  asked_.notes.push_back(fmt::format(
+      "The totals of {} of the runs, such as run {}, are so near the edge of the condition that "
+      "rounding may have put them on its wrong side. The bounds do not allow for that.",
+      choice.doubtful.size(), choice.doubtful.front()));
+}
+
+void Answer::describe(Contents& contents) const {
+  const study::Weights& weights = contents.study.weights;
+  const study::Field weighted{weights.fields.empty() ? "" : weights.fields.front()};
+  contents.runs = RunOrder(contents.manifest);
+  if (!weights.empty()) contents.weight_axes = contents.splits(weighted);
+  for (size_t split = 0; !weights.empty() && split < places_in(contents.weight_axes); ++split) {
+    const RunWeights chosen = weights_in(contents, weighted, split);
+    for (const uint32_t place : contents.runs.places())
+      contents.run_weights.push_back(chosen.counted[place]);
+    if (weights.sets.empty()) continue;
+    contents.counted_rates.push_back(chosen.counted_rate());
+    contents.missing_rates.push_back(chosen.missing_rate());
+  }
+  const Question& question = options_.question;
+  for (const auto& [name, texts] : {std::pair("expressions", question.expressions),
+                                    {"totals", question.totals},
+                                    {"data", question.data}})
+    contents.question.emplace_back(name, fmt::to_string(fmt::join(texts, "; ")));
+  contents.question.emplace_back("at", question.at.filename());
+  std::vector<std::string> notes = asked_.notes;
+  for (const AskedField& asked : asked_.fields)
+    notes.push_back(about_missing_data(asked, asked_, real_.place_of(asked.kept.front()).cells));
+  std::erase(notes, "");
+  contents.question_warning = fmt::to_string(fmt::join(notes, " "));
+  contents.verdict.statement = error_of_answer(asked_.fields);
+  if (asked_.features) contents.features = {asked_.features->names, asked_.features->on_mesh};
+  for (study::FieldSpec& field : contents.fields)
+    field.keep_values &= options_.each_run || (contents.study.place_of(field).name == "total" &&
+                                               options_.file.extension() == ".nc");
+}
+
+Tally Answer::add_up(const AskedField& asked, uint32_t step, const TakeTally& take) {
+  KeptRuns& runs = runs_.value();
+  const size_t count = runs.with_values().size();
+  const SeriesMaker maker(asked, layout(), runs, parameters_);
+  const std::optional<double> mark = study::Absence(layout(), asked.field).mark;
+  const Tally::Rule rule = asked.kind != AskedField::Kind::kWorstOfFeature ? Tally::Rule::kSum
+                           : asked.field.low_is_worse                      ? Tally::Rule::kLowest
+                                                                           : Tally::Rule::kHighest;
+  const auto tally_of = [&](std::optional<std::span<const study::Piece>> pieces) {
+    Tally all(rule, count, asked.is_rounded(), mark);
+    std::optional<std::vector<uint64_t>> cells;
+    if (pieces)
+      std::ranges::transform(*pieces, std::back_inserter(cells.emplace()), &study::Piece::cell);
+    runs.scan(asked.kept, step, cells, [&](const KeptBlock& block) -> Finish {
+      const auto own = std::make_shared<Tally>(rule, count, asked.is_rounded(), mark);
+      const auto add = [&](const study::Piece& piece, const Series& series) {
+        own->add(piece.feature, series, piece.share);
+      };
+      const auto from = [&](uint64_t cell) {
+        return std::ranges::lower_bound(pieces.value(), cell, {}, &study::Piece::cell);
+      };
+      if (pieces) {
+        maker.make(block, {from(block.first_cell), from(block.first_cell + block.cells)}, add);
+      } else {
+        maker.make(block, whole_cells(block), add);
+      }
+      return [&all, own] { all.add(std::move(*own)); };
+    });
+    return all;
+  };
+  if (asked.kind == AskedField::Kind::kTotal) {
+    Tally total = tally_of(std::nullopt);
+    take(std::array{0u}, total);
+    return total;
+  }
+  const Features& features = asked_.features.value();
+  std::vector<uint32_t> order(features.names.size()), pass_of(order.size());
+  std::iota(order.begin(), order.end(), 0);
+  if (!options_.each_run) sort_by_first_cell(order, features.pieces);
+  const size_t at_once = kTallyBytes / (count * (asked.is_rounded() ? 3 : 1) * sizeof(double)) + 1;
+  std::vector<std::vector<study::Piece>> passes((order.size() + at_once - 1) / at_once);
+  for (size_t i = 0; i < order.size(); ++i) pass_of[order[i]] = i / at_once;
+  for (const study::Piece& piece : features.pieces) passes[pass_of[piece.feature]].push_back(piece);
+  Tally sum(Tally::Rule::kSum, count, asked.is_rounded(), mark);
+  Tally::Room room;
+  const double start = done_, whole = part_;
+  part_ /= double(passes.size());
+  for (size_t pass = 0; pass < passes.size(); ++pass, done_ += part_) {
+    const Tally tally = tally_of(passes[pass]);
+    const auto some =
+        std::span(order).subspan(pass * at_once, std::min(at_once, order.size() - pass * at_once));
+    take(some, tally);
+    for (size_t i = 0; !asked.sum.empty() && i < some.size(); ++i) {
+      if (const auto series = tally.series_of(some[i], room)) sum.add(0, *series);
+    }
+  }
+  done_ = start, part_ = whole;
+  return sum;
+}
+
+void Answer::write_map(const AskedField& asked, const SummaryPlan& plan, size_t step,
+                       MapFile& file) {
+  const SeriesMaker maker(asked, layout(), runs_.value(), parameters_);
+  std::optional<std::vector<uint64_t>> cells;
+  if (const std::optional<Window>& window = plan.contents.windows[plan.field.place]) {
+    cells.emplace(window->size[0] * window->size[1]);
+    for (size_t i = 0; i < cells->size(); ++i) (*cells)[i] = window->id_of(i);
+  }
+  const auto place_in_file = [&](uint64_t cell) -> size_t {
+    return cells ? std::ranges::lower_bound(*cells, cell) - cells->begin() : cell;
+  };
+  const auto work = [&](const KeptBlock& block) -> Finish {
+    const size_t first = place_in_file(block.first_cell);
+    std::vector<study::Piece> pieces(place_in_file(block.first_cell + block.cells) - first);
+    for (uint32_t i = 0; i < pieces.size(); ++i)
+      pieces[i] = {cells ? (*cells)[first + i] : first + i, i};
+    const auto sheet = std::make_shared<Sheet>(plan, pieces.size(), plan.field.keep_values);
+    const Sheet::Pen pen = sheet->pen();
+    maker.make(block, pieces, [&](const study::Piece& piece, const Series& series) {
+      pen(piece.feature, series);
+    });
+    return [&file, sheet, step, first] { sheet->write(file, step, first); };
+  };
+  runs_->scan(asked.kept, plan.contents.steps_skipped(plan.field) + step, cells, work);
+}
+
+// Each run's values are written pass by pass, and the features are then in the file's order.
+void Answer::write_tallies(const AskedField& asked, const SummaryPlan* plan,
+                           const SummaryPlan* of_sum, size_t step, MapFile& file) {
+  std::optional<Sheet> sheet;
+  const bool by_pass = plan && plan->field.keep_values;
+  if (plan && !by_pass) sheet.emplace(*plan, study().place_of(plan->field).cells, false);
+  const auto take = [&](std::span<const uint32_t> features, const Tally& tally) {
+    if (!plan) return;
+    const size_t first = by_pass ? features.front() : 0;
+    if (by_pass) sheet.emplace(*plan, features.size(), true);
+    work_in_order(features.size() / kFeaturesInTask + 1, [&](size_t task, size_t) {
+      const Sheet::Pen pen = sheet.value().pen();
+      Tally::Room room;
+      const auto rest = features.subspan(task * kFeaturesInTask);
+      for (const uint32_t feature : rest.first(std::min(rest.size(), kFeaturesInTask))) {
+        if (const auto series = tally.series_of(feature, room)) pen(feature - first, *series);
+      }
+      return Finish();
+    });
+    if (by_pass) sheet->write(file, step, first);
+  };
+  const SummaryPlan& either = plan ? *plan : *of_sum;
+  const Tally sum = add_up(asked, either.contents.steps_skipped(either.field) + step, take);
+  if (sheet && !by_pass) sheet->write(file, step, 0);
+  if (!of_sum) return;
+  sheet.emplace(*of_sum, 1, of_sum->field.keep_values);
+  Tally::Room room;
+  if (const auto series = sum.series_of(0, room)) sheet->pen()(0, *series);
+  sheet->write(file, step, 0);
+}
+
+void Answer::write(const Contents& contents, MapFile& file) {
+  size_t scans = 0;
+  for (const study::FieldSpec& field : contents.fields)
+    scans += field.name == asked_.find(field.name)->sum ? 0 : field.steps;
+  part_ = 1.0 / double(std::max<size_t>(scans, 1));
+  for (const AskedField& asked : asked_.fields) {
+    const auto plan_of = [&](const std::string& name) -> std::unique_ptr<SummaryPlan> {
+      const auto field = std::ranges::find(contents.fields, name, &study::Field::name);
+      if (field == contents.fields.end()) return nullptr;
+      return std::make_unique<SummaryPlan>(contents, *field, runs_.value(), asked.is_rounded(),
+                                           narrowed_.contains(name));
+    };
+    const auto plan = plan_of(asked.field.name), of_sum = plan_of(asked.sum);
+    const size_t steps = plan ? plan->field.steps : of_sum ? of_sum->field.steps : 0;
+    for (size_t step = 0; step < steps; ++step, done_ += part_) {
+      if (asked.kind == AskedField::Kind::kMap) {
+        write_map(asked, *plan, step, file);
+      } else {
+        write_tallies(asked, plan.get(), of_sum.get(), step, file);
+      }
+    }
+  }
+}
+
+}  // namespace quorra::api

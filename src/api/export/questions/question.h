@@ -1,0 +1,24 @@
+// What an export asks of the kept fields, beyond the study's own maps (docs/guide/questions.md).
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace quorra::api {
+
+// Each member is the option of `quorra export` that has its name.
+struct Question {
+  std::string where;
+  std::vector<std::string> expressions, totals;  // each is NAME=TEXT
+  std::vector<std::string> data;                 // each is NAME=FILE
+  std::filesystem::path at;
+  std::string layer, id;  // of that file; empty: its only layer, and the usual column
+  std::vector<std::string> add_up;
+
+  bool empty() const {
+    return where.empty() && expressions.empty() && totals.empty() && at.empty();
+  }
+};
+
+}  // namespace quorra::api

@@ -1,0 +1,215 @@
+#include "api/export/questions/summary.h"
+
+#include "estimator/bounded_reader.h"
+
+namespace quorra::api {
+namespace {
+
+using estimator::Plane;
+
+ScenarioChoice scenario_at(const Contents& contents, const study::Field& field, size_t split,
+                           const std::string& baseline) {
+  const estimator::Scenarios& all = contents.scenarios();
+  const uint32_t index = split * all.count() / places_in(contents.splits(field));
+  if (baseline.empty()) return {all, index};
+  return {all, index, std::ranges::find(all.names, baseline) - all.names.begin()};
+}
+
+size_t count_of(const Layers& layers) { return layers.statistics.size() * layers.planes.size(); }
+
+Bytes not_numbers(const study::Field& field, size_t count) {
+  // All ones are a NaN in either precision.
+  return Bytes(count * value_bytes(field.precision), std::byte{0xFF});
+}
+
+}  // namespace
+
+RunWeights weights_in(const Contents& contents, const study::Field& field, size_t split,
+                      bool of_change) {
+  const study::Weights& weights = contents.study.weights;
+  std::optional<size_t> set;
+  if (weights.apply_to(field.name)) set = split % weights.sets.size();
+  const std::string baseline =
+      of_change ? std::ranges::find(contents.fields, field.name, &study::Field::name)->compare_with
+                : "";
+  RunWeights chosen =
+      weigh(weights, set, contents.manifest, scenario_at(contents, field, split, baseline));
+  if (std::ranges::count(weights.low_is_worse, field.name)) chosen.side = estimator::Side::kLow;
+  return chosen;
+}
+
+SummaryPlan::SummaryPlan(const Contents& contents, const study::FieldSpec& field,
+                         const KeptRuns& runs, bool has_bounds, bool rounded)
+    : contents(contents),
+      field(field),
+      runs(runs),
+      has_bounds(has_bounds),
+      absence(contents.layout, field) {
+  const Snapshot snapshot{.manifest = Manifest(contents.manifest),
+                          .uncounted = {contents.uncounted_runs, contents.uncounted_by_scenario}};
+  for (size_t split = 0; split < places_in(contents.splits(field)); ++split) {
+    for (const bool of_change : {false, true}) {
+      Layers layers(contents, {.field = field, .split = split, .of_change = of_change});
+      if (layers.maps.empty()) continue;
+      const RunWeights weights = weights_in(contents, field, split, of_change);
+      const ScenarioChoice scenario =
+          scenario_at(contents, field, split, of_change ? field.compare_with : "");
+      layers.question.rounded = rounded && !of_change;
+      const Selection selection{.statistics = layers.question.statistics,
+                                .planes = layers.question.planes};
+      parts.push_back(
+          {split, of_change, weights.weighting(), layers,
+           plan_layers(selection, snapshot, scenario, 0, contents.study.design, weights)});
+    }
+  }
+}
+
+template <class Real, class Reader>
+class Sheet::Filler {
+ public:
+  explicit Filler(Sheet& sheet) : sheet_(sheet), plan_(sheet.plan_) {}
+
+  void operator()(size_t cell, const Series& series) {
+    if (parts_.empty()) begin(series.otherwise.centre);
+    const std::vector<KeptRuns::Run>& runs = plan_.runs.with_values();
+    values_.clear();
+    bool has_infinity = std::isinf(usual_) && series.runs.size() < runs.size();
+    series.for_each(runs.size(), usual_, [&](size_t run, const RunFigure& figure) {
+      const auto [least, most] = figure.bounds;
+      values_.push_back({runs[run].index, key_of(least), key_of(figure.centre), key_of(most)});
+      has_infinity |= std::isinf(least) || std::isinf(most);
+    });
+    for (size_t index = 0; index < parts_.size(); ++index) {
+      Part& part = parts_[index];
+      if (!values_.empty()) read(index, has_infinity, part.figures);
+      const std::vector<Real>& figures = values_.empty() ? part.if_usual : part.figures;
+      for (size_t layer = 0; layer < figures.size(); ++layer)
+        put(sheet_.maps_[index], layer, cell, figures[layer]);
+    }
+    if (sheet_.values_.empty()) return;
+    series.for_each(runs.size(), NAN, [&](size_t run, const RunFigure& figure) {
+      put(sheet_.values_, runs[run].index, cell, Real(figure.centre));
+    });
+  }
+
+ private:
+  using Weighted = estimator::WeightedReader<Real>;
+  using Value = estimator::binned::RoundedValue<Real>;
+
+  struct Part {
+    std::vector<uint8_t> needs;  // for each run
+    Reader reader;
+    std::vector<Real> if_usual, figures;  // for each layer
+  };
+
+  // Most runs of most cells have the value that the first has where it is dry.
+  void begin(double usual) {
+    usual_ = std::isnan(usual) || usual == -INFINITY ? 0 : usual;
+    const size_t runs = plan_.runs.chosen().size();
+    for (const SummaryPlan::Part& part : plan_.parts) {
+      const estimator::MapQuestion& question = part.layers.question;
+      const Weighted reader(question, part.weighting, runs, placed(usual_),
+                            plan_.absence.stored_mark);
+      std::vector<uint8_t> needs(runs);
+      for (uint32_t run = 0; run < runs; ++run) needs[run] = reader.needs(run);
+      if constexpr (std::is_same_v<Reader, Weighted>) {
+        parts_.push_back({needs, reader});
+      } else {
+        parts_.push_back({needs, Reader(reader, question.planes)});
+      }
+    }
+    for (size_t index = 0; index < parts_.size(); ++index)
+      read(index, std::isinf(usual_), parts_[index].if_usual);
+  }
+
+  Real placed(double value) const {
+    return Real(value == plan_.absence.mark ? plan_.absence.stored_mark.value_or(value) : value);
+  }
+  estimator::KeyOf<Real> key_of(double value) const { return estimator::to_key(placed(value)); }
+
+  void assign(Part& part) {
+    if constexpr (std::is_same_v<Reader, Weighted>) {
+      wet_.clear();
+      for (const Value& value : values_) {
+        if (part.needs[value.place]) wet_.push_back({value.centre, value.place});
+      }
+      part.reader.subtract(wet_);
+      part.reader.assign(wet_);
+    } else {
+      needed_.clear();
+      std::ranges::copy_if(values_, std::back_inserter(needed_),
+                           [&](const Value& value) { return part.needs[value.place]; });
+      part.reader.assign(needed_);
+    }
+  }
+
+  void read(size_t index, bool has_infinity, std::vector<Real>& figures) {
+    assign(parts_[index]);
+    const LayerPlan& layers = plan_.parts[index].reads;
+    figures.resize(count_of(plan_.parts[index].layers));
+    for (const auto& [layer, value] : layers.constants) figures[layer] = Real(value);
+    for (const LayerPlan::Question& question : layers.questions) {
+      auto layer = question.layers.begin();
+      for (const estimator::Statistic& statistic : question.map.statistics) {
+        auto all = parts_[index].reader.read(statistic);
+        if (has_infinity && about(statistic.kind).needs == estimator::Option::kMoments)
+          all.fill(NAN);
+        for (const Plane plane : question.map.planes) {
+          // A reader gives the largest number for infinity.
+          const Real figure = all[size_t(plane)];
+          const bool is_infinite = std::abs(figure) == std::numeric_limits<Real>::max();
+          figures[*layer++] = is_infinite ? figure * Real(INFINITY) : figure;
+        }
+      }
+    }
+  }
+
+  void put(Bytes& rows, size_t row, size_t cell, Real value) const {
+    std::memcpy(&rows[(row * sheet_.cells_ + cell) * sizeof value], &value, sizeof value);
+  }
+
+  Sheet& sheet_;
+  const SummaryPlan& plan_;
+  double usual_ = 0;
+  std::vector<Part> parts_;
+  std::vector<Value> values_, needed_;
+  std::vector<typename Weighted::Wet> wet_;
+};
+
+Sheet::Sheet(const SummaryPlan& plan, size_t cells, bool with_values)
+    : plan_(plan),
+      cells_(cells),
+      values_(not_numbers(plan.field, with_values ? plan.runs.chosen().size() * cells : 0)) {
+  for (const SummaryPlan::Part& part : plan.parts)
+    maps_.push_back(not_numbers(plan.field, count_of(part.layers) * cells));
+}
+
+Sheet::Pen Sheet::pen() {
+  const auto in = [this]<class Real>(Real) -> Pen {
+    if (plan_.has_bounds) return Filler<Real, estimator::BoundedReader<Real>>(*this);
+    return Filler<Real, estimator::WeightedReader<Real>>(*this);
+  };
+  return plan_.field.precision == estimator::Precision::kFloat32 ? in(0.0F) : in(0.0);
+}
+
+void Sheet::write(MapFile& file, size_t step, size_t first_cell) {
+  const size_t bytes = cells_ * value_bytes(plan_.field.precision);
+  Block block{plan_.field, step, 1, first_cell, cells_};
+  for (size_t index = 0; index < maps_.size(); ++index) {
+    const Layers& layers = plan_.parts[index].layers;
+    const estimator::MapQuestion& question = layers.question;
+    const size_t planes = question.planes.size();
+    block.split = plan_.parts[index].split, block.of_change = plan_.parts[index].of_change;
+    for (size_t layer = 0; layer * bytes < maps_[index].size(); ++layer) {
+      if (block.of_change || plan_.field.never) break;
+      show_layer(plan_.absence, question.statistics[layer / planes],
+                 question.planes[layer % planes],
+                 MutableBytes(maps_[index]).subspan(layer * bytes, bytes));
+    }
+    layers.write(block, maps_[index], file);
+  }
+  block.runs = plan_.runs.chosen().size();
+  if (!values_.empty()) write_runs(plan_.contents, block, values_, file, &MapFile::write_kept);
+}
+
+}  // namespace quorra::api
