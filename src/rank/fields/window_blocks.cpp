@@ -36,7 +36,8 @@ size_t place_of(uint32_t window, std::span<const uint32_t> windows, size_t from)
 }
 
 // The disk has put them in memory, and they are too short for the processor to see them coming.
-void prefetch(ByteView bytes) {
+// GCC would drop a call of this, as having no effect.
+[[gnu::always_inline]] inline void prefetch(ByteView bytes) {
   constexpr size_t kMost = 4 << 10;
   for (size_t at = 0; at < std::min(bytes.size(), kMost); at += kCacheLine)
     __builtin_prefetch(&bytes[at], 0, 2);
