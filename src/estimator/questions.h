@@ -81,7 +81,9 @@ struct ConfidenceQuestion {
   bool rounded = false;                // as in MapQuestion
   // For a kept field, whose maps are exact: the places of the runs that they leave out, ascending.
   std::optional<std::vector<uint32_t>> left_out;
-  QUORRA_FIELDS(ranks, rounded, left_out)
+  // A binned field answers for only one in so many of those series, which chance picks.
+  uint32_t thinning = 1;
+  QUORRA_FIELDS(ranks, rounded, left_out, thinning)
   uint32_t layer = 0;
 };
 struct Confidence {

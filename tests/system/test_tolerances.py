@@ -75,3 +75,27 @@ def test_a_tolerance_is_judged_on_2048_series(make_cluster):
     judged = Viewer(cluster).json("/v1/tolerances")
 
     assert judged["fields"]["depth"]["series"] >= 2048
+
+
+@pytest.mark.parametrize(
+    ("wet", "calm", "met", "thinned"),
+    [(1, 0.99, True, True), (1, 0.9, False, True), (1, 0.95, None, False), (0.1, 1, True, False)],
+    ids=["clearly_met", "clearly_not", "close", "mostly_dry"],
+)
+def test_a_binned_field_reads_its_whole_sample_only_if_a_part_leaves_doubt(
+    make_cluster, wet, calm, met, thinned
+):
+    cells, runs = 4_000_000, 10  # one cell in 417 is sampled
+    random = np.random.default_rng(1)
+    spread = np.where(random.random(cells) < calm, 0.01, 1) * (np.arange(cells) < wet * cells)
+    values = (np.arange(1, runs + 1)[:, None] * spread).astype("f4")
+    fields = {"depth": {"tolerance": 0.5, "absolute_error": 0.01}}
+    changes: dict[str, Any] = {"cells": cells, "steps": 1, "percentiles": [50], "fields": fields}
+    cluster = make_cluster({**changes, "runs": {"count": runs}, "server": SERVER}).up()
+    send_runs(cluster, values)
+
+    judged = Viewer(cluster).json("/v1/tolerances")
+
+    expected = wet * cells / 417 / (4 if thinned else 1)
+    assert judged["fields"]["depth"]["series"] == pytest.approx(expected, rel=0.1)
+    assert met is None or judged["met"] == met, judged["verdict"]

@@ -61,6 +61,10 @@ void AnswerCache::gather(const std::shared_ptr<Work>& work) {
   gathering_[work->key] = work;
   ++counts_->gathered;
   counts_->bytes += work->memory;
+  gather(work, std::move(reads));
+}
+
+void AnswerCache::gather(const std::shared_ptr<Work>& work, std::vector<wire::Read> reads) {
   const auto take = [work](size_t part, size_t step_index, ByteView answer) {
     work->query->take(part, step_index, answer);
   };
@@ -74,6 +78,8 @@ void AnswerCache::gather(const std::shared_ptr<Work>& work) {
   const auto done = [this, work, build_body](std::optional<http::Error> error) {
     work->error = std::move(error);
     if (work->error) return finish(*work);
+    if (std::vector<wire::Read> more = work->query->plan_again(); !more.empty())
+      return gather(work, std::move(more));
     loop_.offload(Lane::kCompute, build_body, [this, work] { finish(*work); });
   };
   gatherer_.start({work->snapshot.epoch, work->snapshot.proposal, std::move(reads), take, done});

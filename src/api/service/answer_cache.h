@@ -60,6 +60,7 @@ class AnswerCache {
   bool has_turn(bool recent, std::optional<Epoch> epoch) const;
   bool make_room(size_t bytes);
   void gather(const std::shared_ptr<Work>& work);
+  void gather(const std::shared_ptr<Work>& work, std::vector<wire::Read> reads);
   void finish(Work& work);
   void wake_waiting();
   void tick();

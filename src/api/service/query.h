@@ -60,6 +60,8 @@ class Query {
   virtual std::vector<wire::Read> plan(const Snapshot& snapshot) = 0;
   // As in Gatherer::Job.
   virtual void take(size_t part, size_t step_index, ByteView answer) = 0;
+  // Once every part has been taken. Any further parts, which are numbered from 0 again.
+  virtual std::vector<wire::Read> plan_again() { return {}; }
   // The body. Runs off the loop, so it may take its time.
   virtual Buffer finish() = 0;
 };

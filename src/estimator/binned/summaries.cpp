@@ -134,8 +134,9 @@ class FieldSummaries final : public Summaries {
     if (const auto* kept = std::get_if<KeptQuestion>(&question))
       return keeps(
           [&](uint64_t cell) { return cell >= kept->first_cell && cell < kept->end_cell; });
-    if (std::holds_alternative<ConfidenceQuestion>(question))
-      return keeps([&](uint64_t cell) { return kept_.is_sampled(cell, strip.first_step + step); });
+    if (const auto* confidence = std::get_if<ConfidenceQuestion>(&question))
+      return keeps(
+          [&](uint64_t cell) { return is_judged(*confidence, cell, strip.first_step + step); });
     const auto& map = std::get<MapQuestion>(question);
     return map.first_cell < strip.first_cell + strip.cells && map.end_cell > strip.first_cell;
   }
@@ -191,7 +192,7 @@ class FieldSummaries final : public Summaries {
   void add(const History& history, uint32_t step, const ConfidenceQuestion& question,
            std::vector<Confidence>& answer) const override {
     for (KeptSeries& series : all_kept(history, step)) {
-      if (!kept_.is_sampled(series.cell, history.strip.first_step + step)) continue;
+      if (!is_judged(question, series.cell, history.strip.first_step + step)) continue;
       if (!sort_for_confidence(question, series)) continue;
       for (size_t i = 0; i < options_.percentiles.size(); ++i) {
         const auto exact =
@@ -208,6 +209,12 @@ class FieldSummaries final : public Summaries {
   }
   bool asks_for_moments(const MapQuestion& question) const {
     return std::ranges::any_of(question.statistics, [&](Statistic one) { return is_moment(one); });
+  }
+
+  bool is_judged(const ConfidenceQuestion& question, uint64_t cell, uint32_t step) const {
+    const std::array<uint64_t, 2> place = {step, cell};
+    return kept_.is_sampled(cell, step) &&
+           checksum(std::as_bytes(std::span(place))) % std::max(question.thinning, 1u) == 0;
   }
 
   ByteView dry_bytes() const { return std::as_bytes(std::span(&dry_, 1)); }
