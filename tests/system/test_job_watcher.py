@@ -8,7 +8,10 @@ from pathlib import Path
 import pytest
 
 from support.cluster import QUORRA, TIMEOUT_S, MakeCluster
-from system.test_work_dirs import give_scheduler
+from support.given_values import saved
+from system.test_work_dirs import give_scheduler, study_of
+
+WATCHER = QUORRA.with_name("quorra-watcher")
 
 # Run 0 is told to stop as it starts, and so sends only the first of its two steps.
 STOPPED_EARLY = """
@@ -60,7 +63,7 @@ os.write(int(sys.argv[1]), bytes(both.index(signal.sigwait(both)) for _ in both)
 def test_the_command_has_its_descriptors_and_gets_each_signal_once(tmp_path: Path) -> None:
     with open(tmp_path / "signals", "wb") as file:
         command = [
-            str(QUORRA),
+            str(WATCHER),
             "--watch-job",
             sys.executable,
             "-c",
@@ -78,9 +81,10 @@ def test_the_command_has_its_descriptors_and_gets_each_signal_once(tmp_path: Pat
 
 
 @pytest.mark.parametrize(("line", "code"), [("exit 3", 3), ("kill $$", -signal.SIGTERM)])
-def test_it_ends_as_the_command_does(tmp_path: Path, line: str, code: int) -> None:
+@pytest.mark.parametrize("program", [QUORRA, WATCHER], ids=["quorra", "watcher"])
+def test_it_ends_as_the_command_does(tmp_path: Path, program: Path, line: str, code: int) -> None:
     assert (
-        subprocess.run([QUORRA, "--watch-job", "sh", "-c", line], cwd=tmp_path).returncode == code
+        subprocess.run([program, "--watch-job", "sh", "-c", line], cwd=tmp_path).returncode == code
     )
 
 
@@ -103,3 +107,11 @@ def test_a_solvers_own_libraries_are_not_the_watchers(
     give_scheduler(cluster, request, "packed")
     cluster.run()
     assert str(cluster.home / "lib") in (cluster.dir / "runs/0/1/solver.log").read_text()
+
+
+def test_a_job_is_watched_without_the_libraries_of_the_servers(make_cluster: MakeCluster) -> None:
+    lines = "send('libnetcdf' in open(f'/proc/{os.environ[\"QUORRA_WATCHER\"]}/maps').read())"
+    cluster = study_of(make_cluster, lines, count=1)
+    (cluster.home / "unnamed.dat").write_text("1")
+    cluster.run()
+    assert saved(cluster).depth_values.max() == 0

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMostDescriptors = 256;  // a server has thousands of sockets
 constexpr auto kLengthOfAVisit = std::chrono::seconds(3);
+constexpr auto kBeforeASearch = std::chrono::milliseconds(500);
 
 // By their numbers in proc(5). Empty if the process has gone.
 std::string facts_of(pid_t pid, size_t first, size_t last) {
@@ -79,14 +80,24 @@ bool Visitors::has_anyone_come() {
 
 bool Visitors::was_seen_lately() const { return Clock::now() - seen_ < kLengthOfAVisit; }
 
+// To go through /proc takes longer than a short run, whose finish comes by the link too. So that
+// waits for a later look, which still falls within the visit.
 void Visitors::look() {
-  const auto has_stirred = [](const auto& one) { return doings_of(one.first) != one.second; };
-  if (!has_anyone_come() && std::ranges::none_of(inside_, has_stirred)) return;
+  bool has_stirred = has_anyone_come();
+  for (auto& [pid, doings] : inside_) {
+    const std::string now = doings_of(pid);
+    has_stirred |= std::exchange(doings, now) != now;
+  }
+  if (has_stirred) {
+    seen_ = Clock::now();
+    if (!search_at_) search_at_ = seen_ + kBeforeASearch;
+  }
+  if (!search_at_ || Clock::now() < *search_at_) return;
+  search_at_.reset();
   inside_.clear();
   for (const Occupant& one : occupants_of(top_)) {
     if (one.is_folder && is_outside_the_job(one.pid)) inside_[one.pid] = doings_of(one.pid);
   }
-  seen_ = Clock::now();
 }
 
 bool Visitors::are_about() {

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <vector>
 
 namespace quorra::launcher {
@@ -41,6 +42,7 @@ class Visitors {
   std::map<std::filesystem::path, int64_t> last_uses_;  // of each way in
   std::map<pid_t, std::string> inside_;                 // with what each had done at the last look
   Clock::time_point seen_;
+  std::optional<Clock::time_point> search_at_;  // for those who are inside
 };
 
 }  // namespace quorra::launcher

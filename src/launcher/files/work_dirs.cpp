@@ -144,6 +144,15 @@ bool can_be_run_here(const fs::path& program) {
   return is_executable(start.substr(0, start.find_first_of(" \t\n")));
 }
 
+// A lone copy of `quorra` does the work itself, but takes seven times as long to start.
+const fs::path& watcher_program() {
+  static const fs::path path = [] {
+    const fs::path own = installed("bin/quorra-watcher");
+    return own.parent_path() == own_program().parent_path() ? own : own_program();
+  }();
+  return path;
+}
+
 // A program that cannot be run is left for the scheduler to refuse.
 void put_under_watcher(JobSpec& spec, bool is_local) {
   std::string& program = spec.command.front();
@@ -155,7 +164,7 @@ void put_under_watcher(JobSpec& spec, bool is_local) {
     program = found;
   }
   if (is_local && !can_be_run_here(spec.work_dir / program)) return;
-  spec.command.insert(spec.command.begin(), {own_program(), study::kWatcherOption});
+  spec.command.insert(spec.command.begin(), {watcher_program(), study::kWatcherOption});
   for (const char* name : kLoaderVariables) {
     if (!spec.environment.contains(name)) continue;
     spec.environment[for_the_solver(name)] = spec.environment[name];  // mpirun keeps the first
@@ -182,7 +191,7 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
                  at_once()),
       room_(study_dir_ / study::Entry::kRuns,
             at_once() - std::min(at_once(), collector_.expected().size())) {
-  own_program();  // before an upgrade can replace it
+  watcher_program();  // before an upgrade can replace it
   if (study_.design.has_built_in("restart_dir") || !study_.runs.continue_codes.empty())
     restarts_.emplace(study_dir_ / study::Entry::kRuns, study_.runs.max_continuations);
   if (restarts_) inherited_ = inherited_runs(study_dir_, credentials_.study_id);

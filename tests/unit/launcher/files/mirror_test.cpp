@@ -64,7 +64,7 @@ class MirrorTest : public testing::Test {
   }
   JobSpec prepare(RunId run) { return launcher_->prepare({run, ++attempts_[run]}); }
   static std::string output_of(JobSpec spec) {
-    if (spec.command.front() == own_program())  // this program is no watcher
+    if (std::ranges::count(spec.command, std::string("--watch-job")) > 0)
       spec.command.erase(spec.command.begin(), spec.command.begin() + 2);
     const std::string job = "cd " + shell_line({spec.work_dir}) + " && " + shell_line(spec.command);
     EXPECT_EQ(std::system((job + " > solver.log").c_str()), 0) << job;

@@ -16,7 +16,7 @@ using ::testing::EndsWith;
 
 // Without the watcher, which is given the full path of a program on the PATH.
 std::vector<std::string> command_of(const JobSpec& spec) {
-  if (spec.command.front() != own_program()) return spec.command;
+  if (std::ranges::count(spec.command, std::string("--watch-job")) == 0) return spec.command;
   std::vector words(spec.command.begin() + 2, spec.command.end());
   const std::string name = std::filesystem::path(words.front()).filename();
   if (words.front() == find_program(name)) words.front() = name;

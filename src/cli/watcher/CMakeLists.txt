@@ -1,0 +1,10 @@
+# It starts once for each job, so it is linked as the solver's library is: see journal/job-watcher.md.
+set(sources input_files job_tools job_watcher occupants tripwires)
+list(TRANSFORM sources REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/launcher/files/\\0.cpp")
+add_executable(quorra-watcher main.cpp ${sources})
+set_target_properties(quorra-watcher PROPERTIES QUORRA_STATIC_OPENSSL ON)
+target_link_libraries(quorra-watcher PRIVATE quorra_study_directory quorra_client_standalone)
+target_link_options(quorra-watcher PRIVATE LINKER:--gc-sections,--as-needed)
+quorra_final_rpath(quorra-watcher)
+install(TARGETS quorra-watcher)
+add_dependencies(quorra_program quorra-watcher)
