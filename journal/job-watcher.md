@@ -30,6 +30,24 @@ what it does not get itself within 0.2 s.
 
 Starting `true` took 63 ms under the watcher, and 4 ms without (medians of 30 alternating pairs, at a load of 130 on 32 cores; the worst were 347 and 20 ms).
 
+## What a watcher costs
+
+One unnamed file beside the study file gives each local job a watcher, and that at least halved the rate of very short runs. There were two causes.
+
+- **The watcher was the whole `quorra` program,** with its 59 shared libraries. Starting `true` under it took 16.6 ms of CPU, most of it in the loader and the kernel. `quorra-watcher` is the same code, linked as the solver's library is, and takes 2.3 ms (means of 30).
+  `quorra --watch-job` stays for a lone copy of `quorra`. A bundle's script still loads `quorra` once, to choose a C library.
+- **Each watcher went through `/proc`** to look for [visitors](looks.md#a-visit-has-an-end), since the run's own `finish` comes by the user's link. On a crowded machine that took more than all the rest. The search now waits half a second, so a job that then ends makes none.
+
+`bench/swarm.py` ran on three cores, with 200 runs allowed at once, at a load of 50 to 90.
+
+| Study | Runs a second |
+|---|---|
+| An unnamed file, the small program and the early search; once, under `perf`, with 2,000 runs of a million rows | 25 |
+| The same with the late search | 71 |
+| An unnamed file, the whole program and the late search; 1,000 runs of 2,000 rows, alternately with the next two | 55, 52, 57 |
+| The same with the small program | 78, 82, 89 |
+| No unnamed file | 95, 104, 117 |
+
 ## A full node
 
 Each watcher took an inotify instance, of which a user has 128 on a node. Packed ranks each have a watcher, so a large node ran out, and its runs failed at `finish`. These were weighed by argument.

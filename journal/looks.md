@@ -42,7 +42,7 @@ At first a local job's folders were not watched, since its watcher would hear th
 | **A walk is a visitor's only while there is one** | Chosen. |
 
 The watcher now hears each listing, and lays it to the job unless a visitor was seen in the last three seconds. It sees one when the link or the tree's top is used, and when a process that is inside the tree, but is not the job's, has had a page fault or used time.
-A shell does so with each command, while an idle shell or a `tail -f` does not. The watcher looks once a second, at two times of access and at the processes that it knows to be inside. It goes through `/proc` only when one of those has moved.
+A shell does so with each command, while an idle shell or a `tail -f` does not. The watcher looks once a second, at two times of access and at the processes that it knows to be inside. It goes through `/proc` only when one of those has moved, and then at its next look.
 
 A time of access moves only once a day, unless the file has changed since. So the watcher changes the link after each visit. At first it did that by putting the first visit's time back. `finish` then sometimes read a later visit for the first, and refused runs that had only been looked at. The first visit is now kept as the link's time of writing.
 

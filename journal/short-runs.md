@@ -69,10 +69,10 @@ Sending the parts side by side would gain nothing, since etcd runs on one core. 
 
 ## What is left
 
-- **The first start** still parses the table in four processes, one after another, at about 0.4 s each, and writes or compares the directory's copies of it several times.
+- **The first start** still parses the table in four processes, one after another, at about 0.4 s each, and writes or compares the directory's copies of it several times. In one trial on three busy cores it took 10 s: 2.8 until the supervisor started, 1.7 until the study was founded, and 4.8 more until the launcher started.
 - **A leader that is killed comes back too soon.** Its supervisor restarts it within 0.2 s, and it wins the election again. It then reads the whole ledger from etcd, which took 1.7 to 7.9 s, while a standby had read nearly all of it.
   A coordinator that has read nothing should let such a standby go first.
-- **One unnamed file beside the study file halves the rate,** from about 100 runs a second to 46. Each job then gets a watcher, which is two more processes of the whole `quorra` program.
+- **One unnamed file beside the study file costs a fifth of the rate,** since each job then gets [a watcher](job-watcher.md#what-a-watcher-costs).
 - **Each run under way costs the servers something.** With 3,500 under way, each rank took 0.4 of a core, and with 300 it took 0.17, at a similar rate. About half of a rank's time then went to passes over all its senders, and a fifth to sending, which is mostly heartbeats.
 - **A busy folder above the project** still costs every tree a change for each entry that comes or goes.
 
