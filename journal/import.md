@@ -38,7 +38,7 @@ Another study's runs are known by that study's id and their own. If that study h
 
 The aim was to be no slower than xarray with dask on small files, and twice as fast on an ensemble that does not fit in memory.
 Both ran on the same four cores of a Xeon, while the machine was busy with other work. The import's time includes starting its servers, writing `maps.nc` and stopping them.
-xarray's is that of `open_mfdataset`, five `quantile`s over the runs and `to_netcdf`, with dask 2022.12. Its percentiles are exact.
+xarray's is that of `open_mfdataset`, five `quantile`s over the runs and `to_netcdf`, with dask 2022.12. Its percentiles are exact. The import did not yet take [a digest of the values](bugs/an-import-counts-a-file-that-was-saved-again.md).
 
 | Ensemble, in NetCDF-4 | Import, s | xarray with dask, s |
 |---|---|---|

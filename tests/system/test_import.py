@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Any, Iterator
@@ -169,10 +170,14 @@ def test_a_file_whose_id_a_solver_has_used_gets_another() -> None:
         assert_maps_of(range(3), directory)
 
 
-def test_so_does_one_whose_id_is_used_during_the_import() -> None:
-    begin_without_parameters("study")
-    for seed in range(2):
-        save(f"runs/{seed}.nc", flood(seed))
+def call_apart(call: str) -> None:
+    """In a process of its own, since an import forks."""
+    paths = {"PYTHONPATH": os.pathsep.join(sys.path)}
+    line = f"from system.test_import import *; {call}"
+    subprocess.run([sys.executable, "-c", line], env=os.environ | paths, check=True)
+
+
+def import_behind_a_solver() -> None:
     job: dict[str, Any] = {"dir": "study", "patterns": ["runs"], "keys": {}, "has_begun": True}
     job |= dict.fromkeys(("study_file", "ids", "ended", "as_new", "has_command"), "")
     job |= {"fields": [], "for_the_feed": [], "of_new_fields": {}, "jobs": 1}
@@ -180,11 +185,18 @@ def test_so_does_one_whose_id_is_used_during_the_import() -> None:
     class Overtaken(importing._Import):
         def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
             if 0 in runs:
-                solve(0, 2)
+                call_apart("solve(0, 2)")
             return super()._send(runs)
 
     with contextlib.ExitStack() as at_exit:
         assert Overtaken(job, at_exit).run() == 0
+
+
+def test_so_does_one_whose_id_is_used_during_the_import() -> None:
+    begin_without_parameters("study")
+    for seed in range(2):
+        save(f"runs/{seed}.nc", flood(seed))
+    call_apart("import_behind_a_solver()")
     assert_maps_of(range(3))
 
 
