@@ -48,7 +48,7 @@ class Usage:
 
 def usage_of(process: psutil.Process) -> Usage:
     status = Path(f"/proc/{process.pid}/status").read_text()
-    if "VmHWM:" not in status:
+    if "VmHWM:" not in status or not process.is_running():  # or another has its id by now
         raise psutil.ZombieProcess(process.pid)
     peak_kib = int(status.partition("VmHWM:")[2].split()[0])
     cpu_clock = ~process.pid << 3 | 2  # as clock_getcpuclockid gives it; /proc counts in ticks
