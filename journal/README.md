@@ -175,6 +175,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [What is paid by the second](by-the-second.md): heartbeats, etcd and wake-ups, once the fold is cheap.
 - [One log for all of a rank's shards](shared-append.md): three appends in place of 32, within the plan's disk.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
+- [Saturation](saturation.md): why busy ranks were taken for slow ones, and pacing commits to the counting of logs.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.

@@ -68,6 +68,11 @@ struct RankContext {
   // The leader's order to copy this shard, if any.
   const wire::Copy* copy_order(ShardId shard) const;
 
+  void count_received(const wire::Values& values, const Buffer& payload) {
+    stats.bytes_received += payload.size();
+    if (values.again) stats.bytes_resent += payload.size();
+  }
+
   // What the directive says of this shard.
   wire::ShardProgress progress_of(ShardId shard) const;
 

@@ -42,7 +42,7 @@ void Keeper::forget(protocol::ChannelId channel_id) {
 void Keeper::receive(protocol::ChannelId channel_id, const wire::Values& values,
                      const Buffer& payload) {
   const Token token = senders_.at(channel_id).opening.token;
-  context_.stats.bytes_received += payload.size();
+  context_.count_received(values, payload);
   bool completed = false;
   for (auto it = arrivals_.lower_bound({token, values.shards.first});
        it != arrivals_.end() && it->first < wire::HandoffId{token, values.shards.end}; ++it) {

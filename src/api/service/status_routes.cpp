@@ -21,6 +21,8 @@ constexpr RankFigure kRankFigures[] = {
     {"syncs", &RankStats::syncs, "syncs_total", "Synced writes."},
     {"sync_ns", &RankStats::sync_ns, "sync_seconds_total", "Time spent syncing.", 1e-9},
     {"bytes_received", &RankStats::bytes_received, "received_bytes_total", "Bytes received."},
+    {"bytes_resent", &RankStats::bytes_resent, "resent_bytes_total",
+     "Bytes received that their solver had sent before."},
     {"bytes_written", &RankStats::bytes_written, "written_bytes_total", "Bytes written to disk."},
     {"checkpoints", &RankStats::checkpoints, "checkpoints_total", "Shard checkpoints written."},
     {"evictions", &RankStats::evictions, "evictions_total", "Attempts evicted from staging."},

@@ -18,6 +18,10 @@ class RankStream {
     std::function<void(const wire::Routes&)> on_routes = [](const auto&) {};
     // The slabs of `shard` below `sequence` have left this process.
     std::function<void(ShardId shard, uint32_t sequence)> on_flushed = [](auto, auto) {};
+    // The same are about to be queued. Returns whether any stream has queued them before.
+    std::function<bool(ShardId shard, uint32_t sequence)> on_queued = [](auto, auto) {
+      return false;
+    };
     // The rank wants values that are no longer kept, or cannot be read. The latter is `doubtful`.
     std::function<void(const std::string& reason, bool doubtful)> on_lost = [](const auto&, bool) {
     };

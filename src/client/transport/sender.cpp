@@ -38,6 +38,7 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       due_(forecast_.due(loop.now(), false)),
       announced_codes_(total(retention_.most_code_bytes())),
       flushed_(options_.block.end - options_.block.first),
+      queued_(flushed_),
       routes_version_(routes.version),
       dropper_(loop, [this] { drop_surplus(); }),
       watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
@@ -134,9 +135,11 @@ void Sender::hand_off(const wire::HandOff& order) {
                                    .shards = options_.block,
                                    .handoffs = shards,
                                    .most_code_bytes = retention_.most_code_bytes()};
-    handoffs_.try_emplace({keeper, shards}, loop_, network_, keeper, retention_, false,
-                          RankStream::Handlers{.make_opening = [opening] { return opening; },
-                                               .on_lost = std::bind_front(&Sender::give_up, this)});
+    handoffs_.try_emplace(
+        {keeper, shards}, loop_, network_, keeper, retention_, false,
+        RankStream::Handlers{.make_opening = [opening] { return opening; },
+                             .on_queued = std::bind_front(&Sender::note_queued, this),
+                             .on_lost = std::bind_front(&Sender::give_up, this)});
   }
 }
 
@@ -160,6 +163,7 @@ RankStream::Handlers Sender::primary_handlers() {
     if (routes.version > routes_version_) route(routes);
   };
   handlers.on_flushed = [this](ShardId shard, uint32_t sequence) { note_flushed(shard, sequence); };
+  handlers.on_queued = std::bind_front(&Sender::note_queued, this);
   handlers.on_lost = std::bind_front(&Sender::give_up, this);
   handlers.on_closed = [this] { ask_for_routes(); };
   return handlers;
@@ -226,6 +230,11 @@ void Sender::send_scout(const wire::Routes& routes) {
 void Sender::note_flushed(ShardId shard, uint32_t sequence) {
   flushed_[shard - options_.block.first] = sequence;
   if (options_.keep_bytes) dropper_.request();
+}
+
+bool Sender::note_queued(ShardId shard, uint32_t sequence) {
+  uint32_t& furthest = queued_[shard - options_.block.first];
+  return std::exchange(furthest, std::max(furthest, sequence)) >= sequence;
 }
 
 void Sender::drop_surplus() {

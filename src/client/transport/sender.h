@@ -57,6 +57,7 @@ class Sender {
   void ask_for_routes();
   void send_scout(const wire::Routes& routes);
   void note_flushed(ShardId shard, uint32_t sequence);
+  bool note_queued(ShardId shard, uint32_t sequence);
   void drop_surplus();
   void give_up(const std::string& reason, bool doubtful);
 
@@ -77,6 +78,7 @@ class Sender {
   uint64_t announced_codes_;  // the total of the last bound that was sent for its own sake
   std::set<Address> primaries_;
   std::vector<uint32_t> flushed_;  // for each shard of the block
+  std::vector<uint32_t> queued_;   // likewise, by any stream
   uint64_t routes_version_;
   size_t routed_shards_ = 0;
   std::map<Address, RankStream> streams_;  // to primaries, while due

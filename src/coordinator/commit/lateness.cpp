@@ -9,8 +9,24 @@ constexpr int kHedgesRemembered = 5;
 constexpr size_t kRunsRemembered = 8;
 // Ranks that are more than a few, but no more than half, are late after four hedges.
 constexpr double kRateForSeveral = 0.25;
+// A deeper one earns no more patience. A rank that is so much slower than most is not just busy.
+constexpr double kDeepestQueue = 4;
 // Any more between two steps is a pause of the leader's own.
 constexpr Duration kLongestStep = 250ms;
+
+Duration scaled(Duration time, double factor) {
+  return std::chrono::duration_cast<Duration>(time * factor);
+}
+
+void remember(std::deque<Duration>& times, Duration time) {
+  times.push_back(time);
+  if (times.size() > kRunsRemembered) times.pop_front();
+}
+
+Duration median(std::deque<Duration> times) {
+  std::ranges::sort(times);
+  return times.empty() ? 0s : times[(times.size() - 1) / 2];
+}
 
 size_t count_up(const RankViews& ranks, const std::function<bool(const RankView&)>& which) {
   return std::ranges::count_if(
@@ -27,16 +43,19 @@ bool is_current(const CommitRule& rule, const RankName& name) {
 }  // namespace
 
 void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* proposal,
-                    std::span<const Run> runs) {
+                    std::span<const Run> runs, size_t queued) {
+  depth_ = std::min(1 + double(queued) / double(std::max<size_t>(runs.size(), 1)), kDeepestQueue);
   const Duration elapsed = std::min(now - std::exchange(now_, now), kLongestStep);
   note_epoch(rule.ledger().epoch());
   note_late_copies(rule);
   close_accounts(rule, runs);
+  hedge_ = std::max(least_hedge_, median(recent_hedges_));
+  patience_ = std::max(hedge_, scaled(median(recent_crowds_), 2 * (depth_ - 1)));
   std::erase_if(remembered_until_, [now](const auto& rank) { return rank.second < now; });
   if (runs.empty()) return;
   RankNames silent;
   for (const auto& [name, rank] : rule.ranks()) {
-    if (rank.fell_silent) silent.insert(name);
+    if (rank.fell_silent && !is_saturated()) silent.insert(name);
   }
   const std::vector<Wait> shared = waits_of_all(rule, proposal);
   std::map<RankNames, Verdict> verdicts;  // on those, by the ranks that are late already
@@ -107,7 +126,8 @@ void Lateness::note_progress(Progress& progress, Epoch epoch, Epoch lag) const {
 bool Lateness::passes_over(Token token, ShardId shard, const CommitRule::Copy& copy) const {
   if (!copy.rank->up()) return true;
   const auto account = accounts_.find(token);
-  const bool has_waited = account != accounts_.end() && now_ - account->second.opened_at >= hedge_;
+  const bool has_waited =
+      account != accounts_.end() && now_ - account->second.opened_at >= patience_;
   // Its other copies would only cost the run a second hedge.
   if (has_waited && mostly_late_.contains(copy.rank->name())) return true;
   return is_late(copy) && (has_waited || !late_copies_.at({shard, copy.rank->name()}).needs_time);
@@ -122,23 +142,30 @@ void Lateness::close_accounts(const CommitRule& rule, std::span<const Run> runs)
     for (const auto& [name, debt] : account.debts) {
       if (debt.late && !(debt.arrived && is_current(rule, name))) passed_over.insert(name);
     }
-    // Waits that a fault has caused must not count, or each hedge would lengthen the next.
-    if (is_calm() && account.opened_at - account.queued > stalled_at_)
-      recent_hedges_.push_back(std::max(2 * account.crowded, account.queued / 2));
-    if (recent_hedges_.size() > kRunsRemembered) recent_hedges_.pop_front();
+    if (account.opened_at - account.queued <= stalled_at_) return true;
+    // Waits that a fault has caused must not count, or each hedge would lengthen the next. But
+    // behind a deep queue some rank is always late, and waiting for most is no rank's fault.
+    if (is_calm()) remember(recent_hedges_, std::max(2 * account.crowded, account.queued / 2));
+    if (is_calm() || depth_ >= kDeepQueue) remember(recent_crowds_, account.crowded);
     return true;
   });
   if (closed == 0) return;
   last_passed_over_ = std::move(passed_over);
   last_closed_ = now_;
-  if (recent_hedges_.empty()) return;
-  std::vector<Duration> sorted(recent_hedges_.begin(), recent_hedges_.end());
-  std::ranges::sort(sorted);
-  hedge_ = std::max(least_hedge_, sorted[(sorted.size() - 1) / 2]);
 }
 
 bool Lateness::waits_for_most() const {
   return std::ranges::any_of(accounts_, [](const auto& run) { return run.second.in_a_crowd; });
+}
+
+Duration Lateness::awaited_for(const RankName& rank) const {
+  Duration longest{};
+  for (const auto& [token, account] : accounts_) {
+    const auto debt = account.debts.find(rank);
+    if (debt != account.debts.end() && debt->second.rate > 0)
+      longest = std::max(longest, debt->second.waited);
+  }
+  return longest;
 }
 
 bool Lateness::was_passed_over(const RankName& rank) const {
@@ -151,9 +178,10 @@ void Lateness::let_time_pass(Account& account, Duration elapsed) {
     return now_ - debt.second.last_awaited > kHedgesRemembered * hedge_;
   });
   for (auto& [name, debt] : account.debts) {
-    debt.waited += std::chrono::duration_cast<Duration>(elapsed * std::exchange(debt.rate, 0));
+    debt.waited += scaled(elapsed, std::exchange(debt.rate, 0));
     // The study's first runs have no earlier ones to be judged by.
-    debt.late = debt.late || debt.waited >= std::max(hedge_, account.crowded);
+    debt.late =
+        debt.late || debt.waited >= std::max(patience_, scaled(account.crowded, 2 * depth_ - 1));
   }
 }
 

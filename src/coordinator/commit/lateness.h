@@ -12,7 +12,12 @@ namespace quorra::coordinator {
 // A copy is late if its rank is not up, or if it lacks an epoch that is a hedge old. A rank is late
 // for a run once the run has waited a hedge for it and few others. While a run waits for many
 // ranks, the study is merely busy; the longer runs do so, or queue, the longer the hedge. Being
-// busy does not stop a rank's reports, so one that has fallen silent is late for every run at once.
+// busy does not stop a rank's reports, so one that has fallen silent is late for every run at once,
+// unless the study is saturated.
+//
+// Handoffs only move work, so they cannot shorten a backlog that most ranks are working through.
+// A rank is then given twice the time that most would need for all the runs that wait, if that is
+// more than a hedge (journal/saturation.md).
 //
 // A late copy that is working through its epochs, but not gaining, gets a hedge from each run. In a
 // saturated study it could otherwise never catch up, being no quicker than those that are on time.
@@ -29,13 +34,20 @@ class Lateness {
   explicit Lateness(Duration least_hedge) : least_hedge_(least_hedge) {}
 
   // Call it at least several times a hedge. `runs` must include the proposal's, if there is one.
+  // `queued` more wait behind them.
   void step(Time now, const CommitRule& rule, const protocol::Commit* proposal,
-            std::span<const Run> runs);
+            std::span<const Run> runs, size_t queued = 0);
 
   // No values are arriving, so the runs that now wait say nothing of how busy the ranks are.
   void note_stall() { stalled_at_ = now_; }
 
   Duration hedge() const { return hedge_; }
+  // For how long a run waits for a few ranks: a hedge, or longer behind a backlog.
+  Duration patience() const { return patience_; }
+  // Most ranks have work for over a second ahead of them, and so no room for another's.
+  bool is_saturated() const { return depth_ >= kDeepQueue && patience_ > 2 * least_hedge_; }
+  // For how long the first runs have waited for this rank and few others, if they do so now.
+  Duration awaited_for(const RankName& rank) const;
   bool is_late(const CommitRule::Copy& copy) const {
     return !copy.rank->up() || copy.epoch < overdue_epoch_;
   }
@@ -55,6 +67,8 @@ class Lateness {
   bool was_passed_over(const RankName& rank) const;
 
  private:
+  static constexpr double kDeepQueue = 2;
+
   // For a rank, which may itself be waiting for a record from `supplier`.
   struct Wait {
     const RankView* rank = nullptr;
@@ -100,6 +114,7 @@ class Lateness {
 
   const Duration least_hedge_;
   Duration hedge_ = least_hedge_;
+  Duration patience_ = least_hedge_;
   Time now_;
   Time stalled_at_ = Time::min();
   std::deque<std::pair<Time, Epoch>> recent_epochs_;
@@ -107,6 +122,8 @@ class Lateness {
   std::map<std::pair<ShardId, RankName>, Progress> late_copies_;  // of ranks that are up
   RankNames mostly_late_;                                         // likewise
   std::deque<Duration> recent_hedges_;  // what would have suited each of the last runs
+  std::deque<Duration> recent_crowds_;  // for how long each waited for many ranks
+  double depth_ = 1;                    // the runs that wait, for each that is at the front
   std::map<Token, Account> accounts_;
   std::map<RankName, Time> remembered_until_;
   RankNames last_passed_over_;  // by the runs that ended last

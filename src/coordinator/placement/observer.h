@@ -25,15 +25,15 @@ class Observer {
   struct Trend {
     Duration behind{};  // the ages of its late copies, added up
     bool gaining = false;
+    Duration oldest{};  // of the committed epochs that it lacks, or has yet to supply
+    bool keeps_pace = false;
     Time had_room_at;  // in all its logs
     Time lacked_room_at;
-    Time held_up_none_at;
   };
 
   void note_news(const std::optional<wire::Proposal>& proposal);
   bool is_folding(const RankView& primary) const;
   void excuse_checkpoints(Observation& seen);
-  void overlook_first_pile(Observation& seen);
   Duration age_of_entry(uint64_t index) const;
   void observe_copies(ShardId shard, Observation& seen) const;
   void observe_rank(const RankName& name, Observation& seen) const;

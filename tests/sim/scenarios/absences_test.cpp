@@ -292,20 +292,18 @@ TEST(Absences, StartingRankIsNotAwaitedForLongerBecauseLeadersKeepFailing) {
 }
 
 // Here the pile stays, since there is no room for handoffs.
-TEST(Absences, PileOfRunsHastensSheddingOnlyOnceHandoffsHaveHadTheirChance) {
-  const auto seconds_until_shed = [](RunId runs) {
+TEST(Absences, PileOfRunsShedsARankThatHangsButNotOneThatStallsForAMoment) {
+  for (const Duration stall : {Duration(3500ms), Duration(1h)}) {
     SimulatedStudy study({.ranks = 4, .runs = 50, .staged_runs = 100, .handoff_bytes = 0});
     settle(study);
     const ShedWatch watch(study);
-    const Time began = study.world.now();
-    study.ranks[0].node().compute_delay = 1h;
-    for (RunId run = 2; run < 2 + runs; ++run) study.launch(run);
-    study.await("a rank to be shed", [&] { return !watch.first_shed_at.empty(); });
-    return seconds(watch.first_shed_at.at("rank-0") - began);
-  };
-  const double with_a_pile = seconds_until_shed(48);
-  EXPECT_GT(with_a_pile, seconds(Shape().least_hedge + 2s));
-  EXPECT_LT(with_a_pile, seconds_until_shed(4) - 1);
+    study.ranks[0].node().compute_delay = stall;
+    for (RunId run = 2; run < 50; ++run) study.launch(run);
+    study.world.run_for(1s);
+    study.ranks[0].node().compute_delay = {};
+    study.world.run_for(5s);
+    EXPECT_EQ(watch.first_shed_at.size(), stall == 1h);
+  }
 }
 
 // As on busy cores. The gaps are longer than a leader allows when ranks arrive promptly.

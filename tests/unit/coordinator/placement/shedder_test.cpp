@@ -68,13 +68,42 @@ TEST_F(ShedderTest, ARankThatStaysLateIsShedWithinSecondsButNotForAHiccup) {
   EXPECT_THAT(shed(), ElementsAre("c"));
 }
 
-TEST_F(ShedderTest, ARankBehindWhichRunsPileUpIsShedSoonerButItsHeirsAreNot) {
-  for (auto& [name, rank] : seen.ranks) rank.runs_held_up = 50;
-  watch(1500ms, {{"c", "", 1s}});
+TEST_F(ShedderTest, PeersWithABacklogOrWithoutDiskTakeOnOnlyTheShardsOfARankThatStaysLate) {
+  seen.ranks["c"].copies_fit_elsewhere = false;
+  watch(25s, {{"c", "", 1s}});
   EXPECT_THAT(shed(), IsEmpty());
-  watch(500ms, {{"c", "", 1s}});
+  watch(5s, {{"c", "", 1s}});
   EXPECT_THAT(shed(), ElementsAre("c"));
-  watch(4s, {{"d", "", 1s}});
+
+  seen.backlog = 40s;
+  watch(50s, {{"d", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+  watch(10s, {{"d", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c", "d"));
+}
+
+TEST_F(ShedderTest, ABacklogSparesARankOfAThirdOfTheSpeedButNotOfATenthOrOneThatIsCutOff) {
+  seen.backlog = 10s;
+  saturate(10min, 1s, 3s);
+  EXPECT_THAT(shed(), IsEmpty());
+  saturate(30s, 300ms, 3s);
+  EXPECT_THAT(shed(), ElementsAre("a"));
+  watch(5s, {{"b", "", 3s, true}});
+  EXPECT_THAT(shed(), ElementsAre("a", "b"));
+}
+
+TEST_F(ShedderTest, ARankThatIsBehindAndKeepsPaceIsShedOnlyIfItsPeersAreIdle) {
+  seen.ranks["c"].keeps_pace = true;
+  const auto behind = [&](Duration peers_work) {
+    watch(2min, [&](Duration elapsed) {
+      Delays delays = elapsed % 1s < peers_work ? all_owe(elapsed % 1s) : Delays{};
+      delays.push_back({"c", "", 3s});
+      return delays;
+    });
+  };
+  behind(400ms);
+  EXPECT_THAT(shed(), IsEmpty());
+  behind(100ms);
   EXPECT_THAT(shed(), ElementsAre("c"));
 }
 
