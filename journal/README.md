@@ -59,7 +59,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [`replicas` in the ledger](replicas-in-the-ledger.md): a figure for each voter set, and what the model and the seeds found.
 - [The definition in the ledger](definition-in-the-ledger.md): proposals, the cache, and what had to stay in the roster.
 - [A crowd never stalls a study](crowds.md): resuming links, and telling a busy leader from one that is cut off.
-- [The links' cipher](link-cipher.md): wide vectors on Debian 12, the site's suites, and why not standard TLS.
+- [The links' cipher](link-cipher.md): wide vectors on Debian 12, the site's suites, and why neither standard TLS nor AEGIS.
 - [Links](links.md): what receiving a byte costs, and whom to let in.
 - [The disk path](disk-path.md): why logs and checkpoints go round the page cache.
 - [Throughput](throughput.md): where the server's CPU time goes, and what bounds its disk.
@@ -68,7 +68,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Beside or in place](beside-or-in-place.md): twice the memory, against a replay when a proposal fails.
 - [Fold or classify](fold-or-classify.md): staging values, against staging 4-bit codes.
 - [A ledger with snapshots](ledger-snapshots.md): every head is kept, so no rule of the takeover changed.
-- [What a run costs the leader](cost-of-a-run.md): the key exchange, not the ledger.
+- [What a run costs the leader](cost-of-a-run.md): the key exchange, and how a solver gets its key from a neighbour instead.
 - [Absent hosts, and ranks that are slow to arrive](absent-hosts.md): catching up in place.
 - [Resuming a stopped study](resuming.md): last checkpoints, and an index.
 - [Checkpoints and scrubbing beside commits](housekeeping.md): removing files held commits up.

@@ -1,6 +1,6 @@
 # What a run costs the leader
 
-**The aims** were 1,000 short runs a second, or 300 through the launcher; and, at a run a second, 0.02 cores for coordination and 0.01 when idle. **The last two are missed, at 0.023 and 0.012.** Every figure here is from a busy machine of 32 cores,
+**The aims** were 1,000 short runs a second, or 300 through the launcher; and, at a run a second, 0.02 cores for coordination and 0.01 when idle. **The last two are missed:** [the latest trials](#keys-from-a-neighbour) gave 0.024 to 0.029 and 0.014 to 0.018, on a slower machine than the earlier 0.023 and 0.012. Every figure here is from a busy machine of 32 cores,
 so the rates are floors, and only the CPU times say much.
 
 ## Short runs
@@ -75,3 +75,60 @@ In a short `tail`, eight faults of the leader's process or host kept runs waitin
 
 **What is left.** At that pace, the run's key exchange takes 4.5 ms, which is the site's choice of P-384. The leader's profile is flat, and a quarter of it is `sendmsg`; longer rests would delay the notice of a dead run.
 When idle, etcd takes 4 ms a second, and each of its two threads wakes 20 times. A study on one host could do without it, which is the next large step. Each rank's loop takes 1.3, and could skip idle ticks.
+
+## Keys from a neighbour
+
+**The problem.** In a profile of `short-runs`, the run's one key exchange was over half of all the time of the servers and solvers together. A solver is a new process, so it has no [resumption key](crowds.md#resuming).
+Each sender of a run with many ranks has an exchange too, with a rank. On three real servers at 13 runs a second, exchanges took 0.05 cores of the coordinators and 0.09 of the ranks.
+
+Only the last of these ways was built. The others were weighed by argument.
+
+| Way | Verdict |
+|---|---|
+| Use X25519, whose multiplication took 0.044 ms here against P-384's 0.88 | The group is the site's choice, and this machine's settings put P-384 first. |
+| An exchange of our own in the site's group, which reuses the listener's key for an hour | It would save the listener up to two multiplications of three. But it would replace TLS's handshake by a private one. |
+| No exchange on loopback | A tunnel can end there, and root can record it. The secret alone would then open the link, and with it the resumption keys. |
+| A key in the job's environment, or in the kernel's keyring | It would outlive the study's processes, or lie on the shared disk in a batch script. |
+| A descriptor that the launcher hands down | The launcher has no links, and so no keys. `mpirun` and Python's `subprocess` close descriptors. |
+| **Ask a process on the same machine that already has the key** | Chosen. |
+
+A coordinator, or else the first solver that has keys, listens at an abstract Unix socket, as [neighbours.h](../src/platform/os/neighbours.h) specifies. Each side checks that the other is the same user, and proves that it has the secret.
+The key still exists only in the memory of the study's processes, and every link that crosses a network is opened as before. A solver's first link is now usually a resumed one, whose forward secrecy comes up to an hour late, as its other links' already did.
+If nobody answers within 0.25 s, the solver has its exchange.
+
+`scripts/bench short-runs --seconds 10`, in turn, with everything on three cores of a Xeon at a load of about 115. Every answer was right. The later build also has other changes to the ranks.
+
+| | Before | After |
+|---|---|---|
+| Runs a second | 171, 160, 157 | 416, 716, 661 |
+| The coordinators, ms a run | 4.7, 5.2, 5.4 | 0.83, 0.55, 0.64 |
+| Two ranks | 2.5, 2.5, 2.9 | 1.4, 1.2, 1.3 |
+| etcd | 0.46, 0.47, 0.56 | 0.11, 0.08, 0.09 |
+| The solver's library | 6.5, 6.5, 7.3 | 2.3, 1.8, 2.0 |
+
+The ranks and etcd gain because runs now come fast enough to share entries and epochs. With this change alone, one pair with 200 runs at once went from 233 to 858 runs a second, and the coordinators from 3.9 to 0.45 ms.
+Through the launcher, with 30 at once, one pair went from 28 to 37 runs a second.
+
+`paced`, with the options of [the last section](#a-run-a-second), side by side, three times:
+
+| Cores | Before | After |
+|---|---|---|
+| The coordinators | 0.017, 0.018, 0.021 | 0.014, 0.013, 0.016 |
+| `coordination_cores` | 0.029, 0.029, 0.034 | 0.024, 0.024, 0.029 |
+| `idle_cores` | 0.013, 0.015, 0.017 | 0.014, 0.016, 0.018 |
+
+**Both bars are still missed.** etcd and its gate take 0.009 to 0.011 of the first, and about 0.005 of the second. The leader's profile is flat: its steps are 14%, waiting 14%, sending 11%, libcurl 7% and the high-water mark 6%.
+
+**Who gains.** A run gains if a coordinator or another run of its study is on its machine: on a workstation, or where jobs share nodes. A run that has its nodes to itself, as in Lockgate, still has its exchanges, which are about 0.01 ns a value there.
+A benchmark on one machine always gains, so it no longer shows that cost. Nor does `crowd` still make the leader do thousands of exchanges; the unit tests of the network and the simulation do.
+
+**What gained nothing.** HMAC is now 11% of the leader's time in `short-runs`, much of it in finding the algorithm by name. Copying a prepared context took 1.62 microseconds a digest, against 1.66 and 1.71, so it was left out.
+
+## Supervisors and watchers
+
+With 42 hosts in network namespaces, a supervisor took 2.8 ms a second, whether or not runs came. We had expected gossip to lead. But a fifth went on choosing the coordinators anew each second, from every host's nodes, only to learn
+whether this host should copy the high-water mark. That choice is now kept until the roster changes. Its thread went from 0.8 to 0.4 ms a second, and the supervisor to 2.6, in one trial each, the later at a higher load.
+The rest is one call a second to another host, and two looks a second at the directory and the locks. Those periods decide how soon a fault is noticed, so they stay.
+
+A job's [watcher](job-watcher.md) took the library's check in `finish` for [a visit](looks.md), since that comes by the link. It then went through all of `/proc` to find the visitor, just before it exited. It no longer looks once the job has ended.
+With 700 processes on the machine, `readlink` and `getdents` fell from 22% of a launched study's samples to 3%. The rate hardly moved, from 37 to 38 runs a second, in single trials of different lengths.

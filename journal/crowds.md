@@ -35,7 +35,7 @@ A resumed link has no TLS session, so links needed records of their own. They ke
 A dialer still does its own on its loop: it is the one that asks for them, and a solver should not get more threads.
 
 The keys belong to one run's connection to the study, and not to its process. Sharing them would have spared a process that hosts many runs, and so flattered every benchmark.
-Each sender of a multi-rank run therefore still pays for [one exchange](library-speed.md).
+Each sender of a multi-rank run therefore still paid for [one exchange](library-speed.md), until it could [ask a neighbour](cost-of-a-run.md#keys-from-a-neighbour).
 
 ## Busy, or cut off?
 

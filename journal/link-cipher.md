@@ -59,6 +59,29 @@ Two more were not built. **A provider** that put libipsec-mb under OpenSSL 3.0's
 libipsec-mb adds 1.1 MB to the solver's library. Its own call to prepare a key would link every variant of GCM, so we make that call's two steps ourselves.
 An idle link now takes 4 kB, and not TLS's 33: that is the growth of a process with 4,000 ends of links.
 
+## AEGIS, and TLS again
+
+An unreviewed AEGIS-128X had once saved the ranks about 1 ns a value. No reviewed library that we can install has that variant. Debian 12's libsodium is 1.0.18, which has no AEGIS, and we found no libaegis there or in conda-forge.
+conda-forge's libsodium 1.0.22 has AEGIS-128L, whose vectors are a quarter as wide as those of our GCM.
+
+[The variants](../experiments/link_cipher/README.md) ran side by side on three cores of a busy Xeon with AVX-512, three times. Each study had 240 runs, and every answer was right. All of them had [keys from a neighbour](cost-of-a-run.md#keys-from-a-neighbour),
+so the speed of P-384 no longer counts. Figures are ns a value; compare those of the same trial.
+
+| | Floats: servers | Their library | Codes: servers | Their library |
+|---|---|---|---|---|
+| **Records, libipsec-mb's GCM** | 17.0, 16.3, 16.4 | 3.3, 3.1, 3.3 | 7.3, 6.4, 8.1 | 3.9, 3.0, 4.0 |
+| Records, libsodium's AEGIS-128L | 17.6, 16.4, 16.8 | 3.8, 3.0, 3.1 | 7.6, 6.5, 7.7 | 4.1, 3.2, 4.1 |
+| Records, OpenSSL 3.5's GCM | 15.7, 16.2, 16.6 | 2.9, 3.0, 3.2 | 7.2, 6.5, 7.4 | 3.9, 3.3, 4.0 |
+| Standard TLS, OpenSSL 3.5 | 17.7, 18.3, 17.8 | 4.7, 4.6, 4.5 | 8.1, 7.5, 9.0 | 5.2, 4.7, 6.1 |
+
+**We kept the records and GCM.**
+
+- **AEGIS-128L gains nothing** beside wide GCM. It might on AVX2, which we did not time. But it would be one more library to carry, and no site's list of suites can name it.
+- **Standard TLS costs the servers 4% to 18% more, and the library 36% to 57%.** The variant still has our handshake before TLS's, so a design without that would be a little cheaper for short runs. The prices that are listed above remain:
+  Debian 12 has no such OpenSSL, and its own cannot resume without an exchange.
+
+Time this again when Debian's OpenSSL is 3.5, or when a reviewed library has AEGIS-128X.
+
 ## On an idle machine
 
 `scripts/bench throughput` at full size, three times each in turn, on 32 idle cores. `ec9a6f87` has resumption, this cipher, and [shared frames](many-steps.md), whose slabs are too
