@@ -15,7 +15,7 @@ Descriptor local_socket(decltype(::connect) call, std::string_view name) {
   Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket || call(socket.get(), reinterpret_cast<const sockaddr*>(&address),
                       offsetof(sockaddr_un, sun_path) + size) != 0)
-    return {};
+    return Descriptor();
   return socket;
 }
 
