@@ -36,6 +36,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Converting a stored study to packed tiles](converting-to-packed.md): how a stored study's copies convert at one count.
 - [What the plan asks for a stated error](stated-error-plan.md): the least memory, and that for full speed.
 - [The default estimator, nearer its floor](default-estimator.md): bookkeeping, the first hundred runs, and dropped prefetches.
+- [A faster default, and a faster `error`](faster-default-and-error.md): fewer shards, more staging, longer blocks, and unforeseen runs.
 - [Where a rank's memory goes](rank-memory.md): what each saving costs.
 - [What a stated error costs in a rank](stated-error-in-a-rank.md): first touches, waves of rounds, and states left on disk.
 - [Scenarios](scenarios.md): a state for each, the same draws, and the paired change.

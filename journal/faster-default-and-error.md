@@ -1,0 +1,58 @@
+# A faster default, and a faster `error`
+
+**The problem.** In 0.5.0 the default estimator's servers took 12.8 ns a value at a study's pace, against a roofline of 4.6, and Melissa's 12.3. With `error = 2` they took
+three to four times as long. A profile showed no single cause, so we took the four largest in turn. The bars were 1.4 and 1.6 times 0.5.0's values a server CPU-second.
+
+Unless it says otherwise, a figure is from four cores of an Emerald Rapids at load averages of 40 to 110, where trials in turn differ by a tenth. Versions of the estimator alone
+ran at the same time on one core, which makes them agree to about 2%. Compare only within a table.
+
+## Fewer, wider shards
+
+A rank pays for each slab and each shard in every epoch, and had 16 shards however few the ranks. But a failed rank's shards can only go to the others, so more than one for each of those gains nothing.
+A rank now gets that many, but at least 4, and the study at least 16. So any study can grow to four times its ranks, and to 16. A shard still has at most 2 million series, so
+a restart or a move takes no longer for one shard than it does in a large study. Stored studies keep their shards.
+
+A study with an `absolute_error` keeps 16 for each rank. Its logs are counted a shard at a time, and its costs were fitted with that number.
+
+## More staging, if memory is spare
+
+[Ten slots](rank-memory.md#meeting-the-bar) met the bar for memory, at the price of more passes over the keys. A rank now stages 24 runs if those take under a quarter of its spare memory, and no more than its state.
+A stated error had 24 already, as had any run under 21 MB a rank. The plan's most memory includes them, and its least is as it was.
+
+## Longer blocks
+
+A block of the stated error began with 16 runs, and gained 8 for every 320. Each row is `quorra-estimator-speed --error 2 --ahead 20 --disorder 1` over 4,000 runs, and the worst
+of the synthetic families in `quorra-stated-error-trial --cells 256 --seed 11 --failed 20`. No series was outside its error.
+
+| First block | Runs for 8 more | Escapes that bring a round early | ns a value | Peak bytes, random order | A cluster's order |
+|---|---|---|---|---|---|
+| 16 | 320 | 12 | 11.47 | 258 | 258 |
+| 24 | 320 | 12 | 10.84 | 258 | 272 |
+| 24 | 160 | 12 | 10.48 | 265 | 283 |
+| 16 | 160 | 12 | 10.98 | 258 | 275 |
+| 16 | 100 | 12 | 10.56 | 271 | 288 |
+| **16** | **160** | **16** | **10.53** | **258** | **281** |
+
+- **Longer blocks alone gain less than we expected,** because more series then collect 12 escapes and have a round early. One such series makes its whole tile pay.
+- **The random order misled us.** A first block of 24, with 24 escapes and slightly rarer rounds, was a tenth faster and had a lower peak in that order. In a cluster's order its peak was 302, beyond the plan's 290.
+- **A first block of 32** gained nothing over one of 24.
+- **With `error = 1` every longer schedule outgrew the plan,** by up to 5% at 400 runs. So a study with more than 60 markers a series keeps the first row.
+
+The two numbers are a record of the study's identity, so no format changed, and a stored study goes on with the schedule that it began with. The scalar reference takes them from `/v1/study`.
+
+## An unforeseen run
+
+A pass of the stated error finds each value's gap, and then which runs of the pass compete for a gap's room. A run that was not in the pass voided all of it. But the gaps depend only on the keys,
+so the next pass now takes them from the voided drafts, looks up their room, and finds only the competition again. No bit changed.
+
+| `--disorder`, over 1,500 runs | 0 | 1 | 4 |
+|---|---|---|---|
+| Before, ns a value | 15.15 | 15.60 | 22.04 |
+| After | 15.14 | 15.53 | 21.16 |
+
+That is far less than the count of classified runs had suggested. What an unforeseen run costs is mostly one more unpacking of the keys, which it needs itself.
+
+## What lost
+
+- **Prefetching the default's values and keys into the second cache** gained 2 to 4% of classifying here, and [loses on a Zen 5](default-estimator.md#a-zen-5-drops-prefetches). Leaving the keys to the processor lost a tenth.
+  One core reads 0.065 ns a byte here with any kind of prefetch, or none.
