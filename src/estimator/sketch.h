@@ -72,7 +72,9 @@ class SketchReader {
 // How a sketch classifies ahead.
 struct Outlook {
   size_t runs;  // to classify for the places that are uncertain
-  bool afresh;  // classifying voids all earlier codes that have not been confirmed
+  // Classifying voids all earlier codes that have not been confirmed. It is given those, and may
+  // keep whatever in them depends only on the keys.
+  bool afresh;
 };
 
 // Immutable. No series' bits may depend on where its slab begins or ends, on which runs were
@@ -104,8 +106,10 @@ class Sketch {
   // They must hold for any run up to the next round, so they may depend only on settled.keys.
   // No round is due. `notes` are the sketch's own: they start empty, last until the keys change or
   // a record is replayed, and may have seen runs that never count. So they must decide no bit.
+  // voided[i] is what an earlier call gave for values[i], or is empty: see Outlook::afresh.
   virtual void classify(const SketchState& state, std::span<const std::byte* const> values,
-                        std::span<Bytes> codes, std::any& notes) const = 0;
+                        std::span<const ByteView> voided, std::span<Bytes> codes,
+                        std::any& notes) const = 0;
 
   // The run that classify() gave `codes` is next in the manifest. If exact counts call for more
   // escapes, this amends them in place. Returns how many of their bytes are to be logged.

@@ -47,7 +47,8 @@ class VectorSketch final : public Sketch<Real> {
   }
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
-                std::span<Bytes> codes, std::any& /*notes*/) const override {
+                std::span<const ByteView> /*voided*/, std::span<Bytes> codes,
+                std::any& /*notes*/) const override {
     if (state.runs() >= kernel_.warm_up()) {
       return Classifier<Real, Kernel>(kernel_, shape(state.slab), state, values, codes).run();
     }

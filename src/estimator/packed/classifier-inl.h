@@ -1,5 +1,6 @@
 // One *pass* over a slab's keys, which makes a draft for each of the runs that are foreseen. A
-// block's first pass works out the room of every gap, so that the others need no counts.
+// block's first pass works out the room of every gap, so that the others need no counts. A run
+// that has a draft from one of those keeps its codes, and only its claims are found again.
 #if defined(QUORRA_PACKED_CLASSIFIER) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_PACKED_CLASSIFIER
 #undef QUORRA_PACKED_CLASSIFIER
@@ -19,14 +20,20 @@ class Classifier {
  public:
   using Key = KeyOf<Real>;
 
-  Classifier(const Model& model, const SketchState& state, std::span<const std::byte* const> values)
+  Classifier(const Model& model, const SketchState& state, std::span<const std::byte* const> values,
+             std::span<const ByteView> voided)
       : model_(model),
         state_(state),
         groups_(state.slab, state.settled.keys.view()),
         records_(records_of(state.settled, state.backlog())),
         drafts_(scratch().drafts.data(), values.size()) {
     QUORRA_CHECK(values.size() <= kMostClassified);
-    for (size_t run = 0; run < values.size(); ++run) drafts_[run].values = values[run];
+    for (size_t run = 0; Draft & draft : drafts_) {
+      draft.values = values[run];
+      draft.known = voided[run].empty() ? ByteView() : record_in(voided[run]);
+      if (draft.known.empty()) new_[new_drafts_++] = &draft;
+      ++run;
+    }
   }
 
   // Appends a draft for each run. `room` is that of the last pass.
@@ -59,6 +66,7 @@ class Classifier {
     const std::byte* searched;  // the same, or `awake`
     std::byte* codes;           // of the whole slab
     Writer woken, claims;       // likewise
+    ByteView known;             // its record, if an earlier pass has made that
     alignas(kCacheLine) std::array<std::byte, kGroupCells * sizeof(uint32_t)> room;  // a Code each
     std::array<Real, kGroupCells + kTileCells> awake;
   };
@@ -90,7 +98,8 @@ class Classifier {
 
   void begin(Draft& draft, Bytes& out) const {
     const size_t start = out.size();
-    out.resize(start + groups_.all_code_bytes());
+    out.insert(out.end(), draft.known.begin(), draft.known.end());
+    if (draft.known.empty()) out.resize(start + groups_.all_code_bytes());
     draft.codes = out.data() + start, draft.searched = draft.values;
     draft.woken.clear(), draft.claims.clear();
   }
@@ -98,11 +107,14 @@ class Classifier {
   void end(size_t run, Bytes& out) const {
     const auto append = [&out](ByteView more) { out.insert(out.end(), more.begin(), more.end()); };
     Draft& draft = drafts_[run];
-    const uint32_t woken = draft.woken.size();
-    draft.claims.put(
-        DraftTrailer{uint32_t(groups_.all_code_bytes() + sizeof woken + woken), uint32_t(run)});
-    append(std::as_bytes(std::span(&woken, 1))), append(draft.woken.view()),
-        append(draft.claims.view());
+    uint32_t record_bytes = draft.known.size();
+    if (draft.known.empty()) {
+      const uint32_t woken = draft.woken.size();
+      record_bytes = groups_.all_code_bytes() + sizeof woken + woken;
+      append(std::as_bytes(std::span(&woken, 1))), append(draft.woken.view());
+    }
+    draft.claims.put(DraftTrailer{record_bytes, uint32_t(run)});
+    append(draft.claims.view());
   }
 
   // There are more streams of values than the processor can follow.
@@ -118,7 +130,8 @@ class Classifier {
     const size_t cells = groups_.cells();
     std::array<Real, kGroupCells> padded;
     std::array<Key, kGroupCells + kTileCells> escapes;
-    for (Draft& draft : drafts_) {
+    for (size_t run = 0; run < new_drafts_; ++run) {
+      Draft& draft = *new_[run];
       const void* values = draft.values;
       if (cells % kTileCells != 0)
         padded.fill(0), values = std::memcpy(&padded, values, cells * sizeof(Real));
@@ -154,20 +167,37 @@ class Classifier {
         __builtin_prefetch(records_[i].data() + groups_.codes_of(index) + kGroupCells);
       for (const RoomLine& line : room) fetch_ahead(&line);
       size_t run = 0;
-      for (; run + kAtOnce <= drafts_.size(); run += kAtOnce)
-        search<Code, kAtOnce>(index, room, run);
-      if (run < drafts_.size()) search<Code, 1>(index, room, run);
+      for (; run + kAtOnce <= new_drafts_; run += kAtOnce) search<Code, kAtOnce>(index, room, run);
+      if (run < new_drafts_) search<Code, 1>(index, room, run);
+      if (new_drafts_ < drafts_.size()) recall<Code>(index, room);
       room_ += room.size();
+    }
+  }
+
+  // The next group is fetched run by run, and not tile by tile. The same cells of all runs tend to
+  // share a set of the cache, and requests for those wait for each other.
+  HWY_INLINE void fetch_in_turn(size_t index, size_t turn_in_tile) const {
+    const size_t turn = index * drafts_.size() + turn_in_tile;
+    fetch_next_group(drafts_[turn / kGroupTiles].values, turn % kGroupTiles * kTileCells);
+  }
+
+  // For the drafts whose codes are known. Their values are needed too, by the claimants.
+  template <class Code>
+  HWY_INLINE void recall(size_t index, std::span<const RoomLine> room) const {
+    for (size_t turn = new_drafts_; Draft & draft : drafts_) {
+      if (draft.known.empty()) continue;
+      fetch_in_turn(index, turn++);
+      for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+        const size_t slot = index * kTileCells + lane;
+        Search<Real>::recall(codes<Code>(draft) + slot, room, lane, rooms<Code>(draft) + slot);
+      }
     }
   }
 
   template <class Code, size_t kRuns>
   HWY_INLINE void search(size_t index, std::span<const RoomLine> room, size_t run) const {
-    // The next group is fetched run by run, and not tile by tile. The same cells of all runs tend
-    // to share a set of the cache, and requests for those wait for each other.
-    for (size_t i = 0, turn = index * drafts_.size() + run; i < kRuns; ++i, ++turn)
-      fetch_next_group(drafts_[turn / kGroupTiles].values, turn % kGroupTiles * kTileCells);
-    Draft* const drafts = &drafts_[run];
+    for (size_t i = 0; i < kRuns; ++i) fetch_in_turn(index, run + i);
+    Draft* const* const drafts = &new_[run];
 #pragma GCC unroll 2
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       const size_t slot = index * kTileCells + lane;
@@ -176,11 +206,11 @@ class Classifier {
         return Search<Real>(to_key(Pack<Real>::load(draft.searched + slot * sizeof(Real))), rows,
                             room[0], lane);
       };
-      Search<Real> first = start(drafts[0]), last = start(drafts[kRuns - 1]);
+      Search<Real> first = start(*drafts[0]), last = start(*drafts[kRuns - 1]);
       for (const RoomLine& line : room.subspan(1))
         rows += kSpareRows, Search<Real>::go_on(rows, line, lane, first, last);
-      first.finish(codes<Code>(drafts[0]) + slot, rooms<Code>(drafts[0]) + slot);
-      if (kRuns > 1) last.finish(codes<Code>(drafts[1]) + slot, rooms<Code>(drafts[1]) + slot);
+      first.finish(codes<Code>(*drafts[0]) + slot, rooms<Code>(*drafts[0]) + slot);
+      if (kRuns > 1) last.finish(codes<Code>(*drafts[1]) + slot, rooms<Code>(*drafts[1]) + slot);
     }
   }
 
@@ -289,6 +319,8 @@ class Classifier {
   KeyGroups<Real> groups_;
   const std::vector<ByteView> records_;  // of the block so far
   const std::span<Draft> drafts_;
+  std::array<Draft*, kMostClassified> new_;  // those that are not known
+  size_t new_drafts_ = 0;
   Tile<Key>& tile_ = scratch().tile;
   const RoomLine* room_ = nullptr;  // of the next tile
   std::array<std::byte*, kMostClassified> next_claimant_;

@@ -20,7 +20,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
 
-// What is remembered of a block's last pass. The drafts of an earlier one are void.
+// What is remembered of a block's last pass. The claims of an earlier one are void.
 struct Pass {
   uint32_t runs = 0;       // in the state, with those that have been confirmed
   uint32_t confirmed = 0;  // a bit for each of the pass's runs
@@ -41,6 +41,11 @@ struct [[gnu::packed]] Claimant {
 struct DraftTrailer {
   uint32_t record_bytes, run;
 };
+
+// The part of a draft that depends on no other run.
+inline ByteView record_in(ByteView draft) {
+  return draft.first(load<DraftTrailer>(draft.last(sizeof(DraftTrailer)).data()).record_bytes);
+}
 
 // Turns the draft of the run that is next in the manifest into its record, and returns that size.
 // An escape is shorter than a claimant, so the writing never overtakes the reading.

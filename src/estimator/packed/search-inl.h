@@ -46,10 +46,27 @@ class Search {
   HWY_INLINE void finish(Code* codes, Code* room) {
     const Keys gap = halve<1>(halve<2>(halve<4>(used(code_)))), twice = gap + gap;
     store_narrow(plus(twice, x_ == used(keys_[0])), codes);
-    store_narrow(shift_down(used(room_), (gap << 4 & 16) | (twice & 12)), room);
+    store_narrow(room_of(twice, used(room_)), room);
+  }
+
+  // The same `room`, for values whose codes are known.
+  template <class Code>
+  static HWY_INLINE void recall(const Code* codes, std::span<const RoomLine> lines, size_t lane,
+                                Code* room) {
+    const Keys code = load_narrow<Key>(codes);
+    Keys eight = load_narrow<Key>(&lines[0][lane]), last = 2 * kSpareRows - 1;
+    for (const RoomLine& line : lines.subspan(1)) {
+      eight = pick(code > last, load_narrow<Key>(&line[lane]), eight);
+      last = last + 2 * kSpareRows;
+    }
+    store_narrow(room_of(code, eight), room);
   }
 
  private:
+  static HWY_INLINE Keys room_of(Keys code, Keys eight_gaps) {
+    return shift_down(eight_gaps, (code << 3 & 16) | (code & 12));
+  }
+
   // GCC keeps two copies of each vector of integers that a loop changes, but only one of floats.
   static HWY_INLINE Pack<Real> held(Keys keys) { return reinterpret<Real>(keys); }
   static HWY_INLINE Keys used(Pack<Real> bits) { return reinterpret<Key>(bits); }

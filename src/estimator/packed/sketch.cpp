@@ -48,9 +48,10 @@ class TiledSketch final : public PackedSketch<Real> {
   }
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
-                std::span<Bytes> codes, std::any& notes) const override {
+                std::span<const ByteView> voided, std::span<Bytes> codes,
+                std::any& notes) const override {
     const Buffer room = notes.has_value() ? std::any_cast<Pass&>(notes).room : Buffer();
-    notes = Classifier<Real>(model_, state, values).classify(codes, room);
+    notes = Classifier<Real>(model_, state, values, voided).classify(codes, room);
   }
 
   size_t confirm(const SketchState& state, MutableBytes codes, std::any& notes) const override {

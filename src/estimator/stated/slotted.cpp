@@ -165,7 +165,7 @@ class SlottedSketch final : public Sketch<Real> {
   Outlook outlook(size_t) const override { return {.runs = 0, .afresh = true}; }
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
-                std::span<Bytes> out, std::any&) const override {
+                std::span<const ByteView>, std::span<Bytes> out, std::any&) const override {
     std::vector<Bytes> blocks(values.size());
     const size_t table = blocks_in(state.slab.cells) * sizeof(uint32_t);
     for_each_block(state, [&](size_t first, std::span<One> series) {
