@@ -38,6 +38,15 @@ struct StatedError {
   QUORRA_FIELDS(errors, run_counts, slots)
 };
 
+// When a stated error's blocks end, and its rounds come early. It decides the bits of every state,
+// so a study keeps the schedule with which it began. One whose identity has none has these values.
+struct BlockSchedule {
+  uint32_t runs_per_pass = 320;  // blocks grow by one pass for every so many runs
+  uint32_t most_escapes = 12;    // a series with so many has a round early
+  QUORRA_FIELDS(runs_per_pass, most_escapes)
+  bool operator==(const BlockSchedule&) const = default;
+};
+
 using QuantileOfRun = std::function<Quantile(uint32_t run_id)>;
 
 // All that shapes a field's state, apart from its precision. Fixed for the life of a study.
@@ -67,6 +76,7 @@ struct EstimatorSpec {
   std::vector<QuantileOfRun> inputs;
   std::optional<double> dry_mark;        // see study/dry_value.h
   Scenarios scenarios;                   // the study's, which are encoded apart
+  BlockSchedule schedule;                // likewise
   uint64_t longest_period = UINT64_MAX;  // the sample has at least one series in so many
   // Makes a stated error behave as format 8 did, so that tests have studies to convert. It gains
   // nothing, and no study should have it. See journal/converting-to-packed.md.

@@ -1,6 +1,7 @@
 // The C entry points behind tests/support/reference.py.
 #include "estimator/narrow.h"
 #include "estimator/reference.h"
+#include "estimator/stated/promise.h"
 
 namespace quorra {
 
@@ -11,7 +12,8 @@ struct Request {
   uint32_t planned_runs;
   uint32_t runs;
   uint64_t seed;
-  uint64_t rounded;
+  uint32_t rounded;
+  uint16_t runs_per_pass, most_escapes;  // 0 for those of a study that begins now
   uint64_t series;
   uint64_t percentile_count;
   uint64_t statistic_count;
@@ -33,14 +35,17 @@ struct Request {
 namespace {
 
 estimator::EstimatorSpec spec_of(const Request& request) {
-  return {
+  estimator::EstimatorSpec spec{
       .kind = static_cast<estimator::EstimatorKind>(request.kind),
       .percentiles = {request.percentiles, request.percentiles + request.percentile_count},
       .planned_runs = request.planned_runs,
       .seed = request.seed,
       .stated = {.errors = {request.errors, request.errors + request.percentile_count},
                  .run_counts = {request.run_counts, request.run_counts + request.run_count_count}},
-      .thresholds = {request.thresholds, request.thresholds + request.threshold_count}};
+      .thresholds = {request.thresholds, request.thresholds + request.threshold_count},
+      .schedule = {request.runs_per_pass, request.most_escapes}};
+  if (spec.packs() && request.runs_per_pass == 0) spec.schedule = estimator::fresh_schedule(spec);
+  return spec;
 }
 
 std::vector<estimator::Statistic> statistics_of(const Request& request) {

@@ -46,6 +46,7 @@ CASES = {
     "compact-killed": Case({"estimator": "compact"}, killed=True),
     "stated-stopped": Case(depth(precision="float64", moments=True) | {"error": 2}),
     "stated-killed": Case({"error": 2, "thresholds": [0.5]} | TABLE, killed=True),
+    "stated-longer-blocks": Case({"error": 2}, killed=True),  # from identity record 9 on
     "three-directories": Case({"error": 2} | TABLE, apart=True),
     "replicas-lowered": Case({"server": {"replicas": 2}}, earlier={"server": {"replicas": 3}}),
     "replicas-raised": Case({"server": {"replicas": 3}}, earlier={"server": {"replicas": 1}}),

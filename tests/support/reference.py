@@ -23,10 +23,10 @@ Array = NDArray[Any]
 class _Request(ctypes.Structure):
     _fields_ = [
         *((name, ctypes.c_uint32) for name in ("kind", "precision", "planned_runs", "runs")),
-        *(
-            (name, ctypes.c_uint64)
-            for name in ("seed", "rounded", "series", "percentiles", "statistics")
-        ),
+        ("seed", ctypes.c_uint64),
+        ("rounded", ctypes.c_uint32),
+        ("schedule", ctypes.c_uint16 * 2),
+        *((name, ctypes.c_uint64) for name in ("series", "percentiles", "statistics")),
         *((name, ctypes.c_uint64) for name in ("run_counts", "thresholds", "slotted_runs")),
         ("arrays", ctypes.c_void_p * 10),
     ]
@@ -92,6 +92,7 @@ def reference_readings(
             runs,
             seed,
             rounded,
+            tuple(stated.get("schedule", (0, 0))),
             len(readings[part]),
             len(percentiles),
             len(statistics),

@@ -7,7 +7,7 @@ namespace quorra::estimator::packed {
 
 Model::Model(const EstimatorSpec& spec)
     : promise(spec),
-      most_escapes(std::clamp(promise.slots() / tuning::kSlotsPerEscape, tuning::kMostEscapes,
+      most_escapes(std::clamp(promise.slots() / tuning::kSlotsPerEscape, spec.schedule.most_escapes,
                               tuning::kLateBlock)),
       run_counts_(spec.stated.run_counts),
       ends_claims_(promise.ends_of_claims_save_room()) {
@@ -22,7 +22,7 @@ Model::Model(const EstimatorSpec& spec)
     std::vector<uint32_t>& ends = ends_[phase];
     ends = {(warm_up - phase * 7 % kPhases) * shortest / tuning::kShortestBlock};
     for (uint32_t length = 0; length < tuning::kLateBlock; ends.push_back(ends.back() + length)) {
-      length = std::min(shortest + ends.back() / tuning::kRunsPerBlockPass * tuning::kUsualPass,
+      length = std::min(shortest + ends.back() / spec.schedule.runs_per_pass * tuning::kUsualPass,
                         tuning::kLateBlock);
     }
   }

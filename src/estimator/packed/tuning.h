@@ -10,12 +10,12 @@ namespace quorra::estimator::packed::tuning {
 // most two blocks.
 constexpr uint32_t kLongestBlock = 64, kLateBlock = 56, kLongestWarmUp = 65;
 static_assert(kLateBlock <= kLongestBlock);
-// Blocks are whole passes of the usual length, and gain one for every so many runs. States are
-// largest early in a study, so a later block's backlog adds little to the peak.
-constexpr uint32_t kUsualPass = 8, kShortestBlock = 16, kRunsPerBlockPass = 320;
+// Blocks are whole passes of the usual length, and grow as the study's BlockSchedule says. States
+// are largest early in a study, so a later block's backlog adds little to the peak.
+constexpr uint32_t kUsualPass = 8, kShortestBlock = 16;
 constexpr uint32_t kGrowthPercent = 24;  // of the run count, from one round to the next
-// A series with so many escapes has a round early, or with more if it is to have many markers.
-constexpr uint32_t kMostEscapes = 12, kSlotsPerEscape = 5;
+// A series that is to have many markers waits for more escapes than the BlockSchedule says.
+constexpr uint32_t kSlotsPerEscape = 5;
 
 // What a gap is thought to need: so much for its width, less so much for its markers' doubt.
 struct Weights {

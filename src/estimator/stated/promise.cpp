@@ -35,6 +35,15 @@ void state_error(EstimatorSpec& spec, double points) {
   spec.stated = {.run_counts = {spec.planned_runs}};
   for (const double percentile : spec.percentiles)
     spec.stated.errors.push_back(points * default_share(percentile));
+  spec.schedule = fresh_schedule(spec);
+}
+
+// With many markers, many values escape early on, and longer blocks of them would outgrow the plan
+// (journal/faster-default-and-error.md).
+BlockSchedule fresh_schedule(const EstimatorSpec& spec) {
+  constexpr uint32_t kFewSlots = 60;
+  if (stated::Promise(spec).slots() > kFewSlots) return {};
+  return {.runs_per_pass = 160, .most_escapes = 16};
 }
 
 uint32_t allowed_ranks(double points, uint32_t runs) { return points * runs / 100 + 1e-9; }

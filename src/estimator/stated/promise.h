@@ -18,6 +18,8 @@ double default_share(double percentile);
 
 // Makes `spec` state this error at the median, and its default share at each other percentile.
 void state_error(EstimatorSpec& spec, double points);
+// For a study with a stated error that begins now.
+BlockSchedule fresh_schedule(const EstimatorSpec& spec);
 
 // An error in percentile points, as a number of ranks among `runs` values. 0 means exact.
 uint32_t allowed_ranks(double points, uint32_t runs);

@@ -27,6 +27,7 @@ enum class Tag : uint16_t {
   kDryEnds = 6,
   kFieldError = 7,  // one for each field that has an error in its own units
   kOutside = 8,     // one for each source that says what holds outside a run's footprint
+  kSchedule = 9,    // of a stated error's blocks
 };
 
 struct TaggedRecord {
@@ -68,6 +69,8 @@ Bytes records_of(const Identity& identity) {
     if (const auto& outside = layout.sources[index].outside)
       put(Tag::kOutside, Indexed<double>{index, *outside});
   }
+  if (layout.estimator.schedule != estimator::BlockSchedule())
+    put(Tag::kSchedule, layout.estimator.schedule);
   return bytes;
 }
 
@@ -94,6 +97,9 @@ bool read_record(const TaggedRecord& record, Identity& identity) {
       return true;
     case Tag::kDryEnds:
       get(layout.dry_ends);
+      return true;
+    case Tag::kSchedule:
+      get(layout.estimator.schedule);
       return true;
     case Tag::kFieldError: {
       const auto error = decode<Indexed<estimator::ErrorInUnits>>(bytes);

@@ -32,7 +32,7 @@ void expect_within_plan(const EstimatorSpec& spec, double most_of_state) {
 }
 
 TYPED_TEST(PackedPlan, CoversTheStateAndTheLogOfTheUsualPercentiles) {
-  for (const double error : {1, 2, 10}) {
+  for (const double error : {1., 1.8, 2., 3., 10.}) {
     for (const uint32_t runs : {30, 100, 400, 4000, 13'000}) {
       SCOPED_TRACE(testing::Message() << "error " << error << ", " << runs << " runs");
       expect_within_plan<TypeParam>(spec_of(error, runs), 1);
