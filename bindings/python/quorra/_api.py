@@ -9,6 +9,7 @@ import json
 import re
 import ssl
 import subprocess
+import threading
 import time
 from pathlib import Path
 from typing import Any, Callable
@@ -53,6 +54,22 @@ def _get(
         return body
     message = str(_answers.parse(body).get("error", f"HTTP status {response.status}"))
     raise {410: Expired, 503: Unavailable}.get(response.status, QuorraError)(message)
+
+
+def _run_for_much_output(command: list[Any]) -> subprocess.CompletedProcess[bytes]:
+    """`subprocess.run` would collect 32 kB at a time and then join it all, at 2.5 times the cost."""
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe) as process:
+        assert process.stdout and process.stderr
+        errors: list[bytes] = []
+        listener = threading.Thread(target=errors.extend, args=[process.stderr])
+        listener.start()
+        try:
+            output, code = process.stdout.read(), process.wait()
+        finally:
+            process.kill()
+            listener.join()
+    return subprocess.CompletedProcess(command, code, output, b"".join(errors))
 
 
 class Api:
@@ -164,7 +181,7 @@ class Api:
             f"--dir={self.directory}",
             self._with_bookmark(target),
         ]
-        done = subprocess.run(command, capture_output=True, stdin=subprocess.DEVNULL)
+        done = _run_for_much_output(command)
         self._failures_at_ranks = self._failures_at_ranks + 1 if done.returncode else 0
         if done.returncode:
             raise Unavailable(done.stderr.decode(errors="replace"))
