@@ -159,9 +159,7 @@ BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleI
   std::vector<uint32_t> windows;
   if (reads_ids) windows.push_back(kWindowOfIds);
   for (const uint32_t strip : strips) windows.push_back(kWindowOfFirstStrip + strip);
-  files.expect_records(start.records);
-  for (size_t index = start.records; index < files.recipe().records.size(); ++index)
-    StoredBlock::expect_directory(*files.recipe().records[index], files.record(index)[bundle]);
+  const std::vector<StoredSegment::Later> wholes = expect_blocks(bundle, start.records);
   std::vector<StoredBlock> blocks;
   uint32_t runs = counted_;
   for (size_t index = start.records;
@@ -169,6 +167,7 @@ BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleI
     StoredBlock& block = blocks.emplace_back(StoredBlock{record.get(), runs});
     runs = record->label().runs;
     block.runs = runs - block.first_run;
+    if (!wholes.empty()) block.held = wholes[index - start.records]();
     block.list(files.record(index++)[bundle], windows_of(first_slab_), windows);
     if (reads_ids && !std::ranges::binary_search(block.windows, kWindowOfIds)) {
       record->set_impossible();
@@ -182,6 +181,29 @@ BinnedScan::BinnedScan(const ShardArithmetic& arithmetic, ShardId shard, BundleI
   } else {
     of_scenarios_.front().later = runs - counted_;
   }
+}
+
+// If most of each is wanted, and they fit in one batch, then each is read whole. Otherwise their
+// directories come first, and there is no result.
+std::vector<StoredSegment::Later> BinnedScan::expect_blocks(BundleIndex bundle, size_t first) {
+  const std::vector<SegmentPtr>& records = files_.recipe().records;
+  files_.expect_records(first);
+  uint64_t bytes = 0;
+  for (size_t index = first; index < records.size(); ++index)
+    bytes += files_.record(index)[bundle].section.bytes;
+  const bool are_read_whole =
+      4 * strips_.size() >= size_t{3} * binned::strips_in(first_slab_.cells) &&
+      bytes <= batch_bytes(records.size() - first);
+  std::vector<StoredSegment::Later> wholes;
+  for (size_t index = first; index < records.size(); ++index) {
+    const StoredSegment::Extent& block = files_.record(index)[bundle];
+    if (are_read_whole) {
+      wholes.push_back(records[index]->read_later({&block, 1}));
+    } else {
+      StoredBlock::expect_directory(*records[index], block, windows_of(first_slab_));
+    }
+  }
+  return wholes;
 }
 
 void BinnedScan::read_counts() {

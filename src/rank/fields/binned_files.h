@@ -72,6 +72,7 @@ class BinnedScan {
     const StoredSegment* record;
   };
 
+  std::vector<StoredSegment::Later> expect_blocks(BundleIndex bundle, size_t first);
   void read_counts();
   void read_ids(uint32_t runs);
   std::vector<Buffer> read_summaries(uint32_t scenario, uint32_t first_layer, uint32_t end_layer);

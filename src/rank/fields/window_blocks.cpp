@@ -16,6 +16,12 @@ struct DirectoryRow {
 
 size_t directory_bytes(size_t windows) { return sizeof(uint32_t) + windows * kRowBytes; }
 
+// What is read in the hope that it has the directory.
+uint64_t opening_bytes(const StoredSegment::Extent& whole, uint32_t most_windows) {
+  return std::min<uint64_t>(
+      {whole.section.bytes, kHeadBytes + directory_bytes(most_windows), kDiskBlock});
+}
+
 void put_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
 // Calls visit() for each stretch of extents that are close enough to be read at once.
@@ -66,21 +72,23 @@ void append_block(std::span<const uint32_t> windows, Bytes& out,
   std::copy_n(directory.data(), directory.size(), &out[start + kHeadBytes]);
 }
 
-void StoredBlock::expect_directory(const StoredSegment& segment,
-                                   const StoredSegment::Extent& whole) {
-  segment.expect(whole.offset, std::min<uint64_t>(whole.section.bytes, kDiskBlock));
+void StoredBlock::expect_directory(const StoredSegment& segment, const StoredSegment::Extent& whole,
+                                   uint32_t most_windows) {
+  segment.expect(whole.offset, opening_bytes(whole, most_windows));
 }
 
 void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows,
                        std::span<const uint32_t> wanted) {
   blaming(*segment, [&] {
     const uint64_t size = whole.section.bytes;
-    Buffer start = segment->read_part(whole.offset, std::min<uint64_t>(size, kDiskBlock));
-    const auto head = Decoder(start.view()).next<Section>();
+    start = whole.offset;
+    Buffer opening =
+        held.empty() ? segment->read_part(start, opening_bytes(whole, most_windows)) : held;
+    const auto head = Decoder(opening.view()).next<Section>();
     uint64_t offset = kHeadBytes + head.bytes;
     if (offset > size) throw CorruptData("a block is cut short");
-    if (offset > start.size()) start = segment->read_part(whole.offset, offset);
-    const ByteView directory = start.view().subspan(kHeadBytes, head.bytes);
+    if (offset > opening.size()) opening = segment->read_part(start, offset);
+    const ByteView directory = opening.view().subspan(kHeadBytes, head.bytes);
     head.verify(directory);
     uint32_t least = 0;
     size_t place = 0;
@@ -91,12 +99,19 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
       if (place < wanted.size() && wanted[place] == window) {
         ++place;
         windows.push_back(window);
-        extents.push_back({section, whole.offset + offset});
+        extents.push_back({section, start + offset});
       }
       least = window + 1;
       offset += section.bytes;
     }
   });
+}
+
+StoredSegment::Later StoredBlock::read_later(std::span<const StoredSegment::Extent> some) const {
+  if (held.empty()) return segment->read_later(some);
+  return [this, offset = some.front().offset - start] {
+    return held.slice(offset, held.size() - offset);
+  };
 }
 
 void BlockWriter::add(uint32_t window, uint32_t run, ByteView entry) {
@@ -168,7 +183,7 @@ void WindowScan::read_batch() {
     const size_t first = place_of(windows_[next_], block.windows, 0);
     const size_t count = place_of(windows_[end - 1] + 1, block.windows, first) - first;
     for_each_stretch(std::span(block.extents).subspan(first, count), [&](auto extents) {
-      stretches.push_back({&block, extents, block.segment->read_later(extents)});
+      stretches.push_back({&block, extents, block.read_later(extents)});
     });
   }
   for (const auto& [block, extents, bytes] : stretches) {

@@ -39,10 +39,13 @@ void for_each_wet_run(ByteView window, uint32_t runs, auto visit) {
 // Where some windows of a block are.
 struct StoredBlock {
   // Says that list() will be called, so that the disk can seek many blocks at once.
-  static void expect_directory(const StoredSegment& segment, const StoredSegment::Extent& whole);
+  static void expect_directory(const StoredSegment& segment, const StoredSegment::Extent& whole,
+                               uint32_t most_windows);
   // Finds those of `wanted`, which ascend, in the directory of the block at `whole`.
   void list(const StoredSegment::Extent& whole, uint32_t most_windows,
             std::span<const uint32_t> wanted);
+  // As StoredSegment::read_later(), for some of its extents.
+  StoredSegment::Later read_later(std::span<const StoredSegment::Extent> some) const;
 
   const StoredSegment* segment = nullptr;
   uint32_t first_run = 0;  // a place in the manifest
@@ -50,6 +53,9 @@ struct StoredBlock {
   uint32_t first_wanted = 0;      // archives may overlap, so its earlier runs may be in another too
   std::vector<uint32_t> windows;  // those wanted, unless they are empty
   std::vector<StoredSegment::Extent> extents;  // of each
+  // If all of its bytes are put here before list(), then nothing more is read.
+  Buffer held;
+  uint64_t start = 0;  // of the block, in its segment
   // Set only if the extents hold an older format, which it turns into a window.
   std::function<Buffer(uint32_t window, ByteView stored)> convert;
 };
