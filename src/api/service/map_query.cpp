@@ -14,8 +14,6 @@ namespace {
 constexpr size_t kPartBytes = 4 << 20;
 // Every part of a long series reads its files' tables, which grow with the steps. So it has few.
 constexpr size_t kUsualStepsInPart = 1024, kMostStepsInPart = 16 << 10, kPartsOfSeries = 8;
-// But a binned field's takes two reads for each chain of each record, which threads should share.
-constexpr size_t kFewestChainsInPart = 4;
 // A part may be so large if that saves a rank from reading the same bytes again.
 constexpr size_t kLargestPartBytes = 32 << 20;
 // A kept field's maps take a pass over every run's values. So many take about a second.
@@ -124,10 +122,6 @@ class MapQuery final : public Query {
     size_parts(snapshot);
     // A later question then finds in memory whatever the first had to count.
     const std::vector<Patch> patches = cut_into_patches();
-    const bool is_shared = grain_.steps > 1 && patches.size() == 1;
-    steps_in_part_ = std::clamp(steps / kPartsOfSeries + grain_.steps,
-                                is_shared ? kFewestChainsInPart * grain_.steps : kUsualStepsInPart,
-                                kMostStepsInPart);
     std::vector<wire::Read> parts;
     for (const LayerPlan::Question& asked : layers_.questions) {
       for (const Patch& patch : patches) plan_patch(patch, asked, parts);
@@ -240,7 +234,9 @@ class MapQuery final : public Query {
     question.first_cell = row.first;
     question.end_cell = row.at(row.count - 1) + 1;
     question.stride = static_cast<uint32_t>(row.stride);
-    const size_t at_once = std::clamp<size_t>(series_in_part_ / patch.cells(), 1, steps_in_part_);
+    const size_t most = std::clamp(selection_.steps.size() / kPartsOfSeries + grain_.steps,
+                                   kUsualStepsInPart, kMostStepsInPart);
+    const size_t at_once = std::clamp<size_t>(series_in_part_ / patch.cells(), 1, most);
     for (size_t step = 0, end = 0; step < selection_.steps.size(); step = end) {
       end = end_of_group(step);
       while (end < selection_.steps.size() && end_of_group(end) - step <= at_once)
@@ -286,7 +282,7 @@ class MapQuery final : public Query {
   std::byte* values_ = nullptr;
   LayerPlan layers_;
   std::optional<estimator::Weighting> weighting_;
-  size_t series_in_part_ = 0, cells_in_part_ = 0, steps_in_part_ = 0;
+  size_t series_in_part_ = 0, cells_in_part_ = 0;
   std::vector<Target> targets_;  // of each part
 };
 
