@@ -33,8 +33,9 @@ void AnswerCache::get(const std::string& question, Snapshot snapshot, std::uniqu
     return found->second->receivers.push_back(std::move(receiver));
   }
   const size_t memory = query->memory(snapshot);
-  if (!has_turn(snapshot.recent, snapshot.epoch) || !make_room(memory)) {
-    waiting_.push_back({memory, snapshot.recent, std::move(ask_again)});
+  const bool recent = snapshot.recent && query->holds_states();
+  if (!has_turn(recent, snapshot.epoch) || !make_room(memory)) {
+    waiting_.push_back({memory, recent, std::move(ask_again)});
     return recheck_.request();
   }
   gather(std::make_shared<Work>(
@@ -44,7 +45,8 @@ void AnswerCache::get(const std::string& question, Snapshot snapshot, std::uniqu
 bool AnswerCache::has_turn(bool recent, std::optional<Epoch> epoch) const {
   std::set<Epoch> others;
   for (const auto& [key, work] : gathering_) {
-    if (recent && work->snapshot.recent && key.first != epoch) others.insert(key.first);
+    if (recent && work->snapshot.recent && work->query->holds_states() && key.first != epoch)
+      others.insert(key.first);
   }
   return gathering_.size() < kMostGathering && others.size() < kMostRecentEpochs;
 }

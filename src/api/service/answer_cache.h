@@ -15,6 +15,7 @@ class AnswerCache {
 
   // How many recent epochs may be gathered from at once. A rank keeps an epoch's state in memory
   // for as long as Reads of it are queued, so this bounds what viewers can add to its memory.
+  // Queries that hold no states are exempt, or a quick one would wait here for two slow ones.
   static constexpr size_t kMostRecentEpochs = 2;
 
   // `reclaim` is called while memory is short, to take some back from viewers who are not reading.

@@ -65,6 +65,8 @@ class MapQuery final : public Query {
     return as_json_ ? Query::content_type() : http::kFramedType;
   }
 
+  bool holds_states() const override { return !layout_.fields[field_].error; }
+
   size_t memory(const Snapshot& snapshot) const override {
     // An empty list takes room too.
     const uint64_t cells = std::max<uint64_t>(selection_.cells(), 1);

@@ -54,6 +54,8 @@ class Query {
   virtual std::string content_type() const { return "application/json"; }
   // Whatever its answer depends on that is neither in the request nor in the epoch.
   virtual std::string premises() const { return ""; }
+  // Whether a rank keeps the epoch's state in memory until it has answered.
+  virtual bool holds_states() const { return true; }
   // The most memory that it will need. Throws http::Error if that is unreasonable.
   virtual size_t memory(const Snapshot& snapshot) const = 0;
   // The Reads to send, which are called its parts. The snapshot outlives the query.

@@ -51,7 +51,8 @@ struct FakeRank {
 // Its body starts with each shard's digit.
 class DigitQuery : public Query {
  public:
-  explicit DigitQuery(size_t bytes) : text_(bytes, '.') {}
+  DigitQuery(size_t bytes, bool holds_states) : text_(bytes, '.'), holds_states_(holds_states) {}
+  bool holds_states() const override { return holds_states_; }
   size_t memory(const Snapshot&) const override { return text_.size(); }
   std::vector<wire::Read> plan(const Snapshot&) override {
     return {{.shard = 0, .steps = {0}}, {.shard = 1, .steps = {0}}};
@@ -61,6 +62,7 @@ class DigitQuery : public Query {
 
  private:
   std::string text_;
+  bool holds_states_;
 };
 
 struct Gathering : testing::Test {
@@ -72,7 +74,7 @@ struct Gathering : testing::Test {
     Snapshot snapshot;
     snapshot.epoch = newest, snapshot.recent = true;
     answers.get(
-        question, snapshot, std::make_unique<DigitQuery>(bytes),
+        question, snapshot, std::make_unique<DigitQuery>(bytes, holds_states),
         [this](const http::Response& response) { responses.push_back(response); },
         [=, this] { node.after(1ms, [=, this] { ask(question, bytes); }); });
   }
@@ -99,6 +101,7 @@ struct Gathering : testing::Test {
   Gatherer gatherer{node, node, [this] { gatherer.learn(placement); },
                     [this](const auto&, Time since) { unreadable_since.insert(since); }};
   Epoch newest = 1;
+  bool holds_states = true;
   Task reclaim = [] {};
   AnswerCache answers{node, gatherer, kBudget, [this] { reclaim(); }};
   std::vector<http::Response> responses;
@@ -353,6 +356,20 @@ TEST_F(Gathering, ViewersOfASlowRankHoldFewOfItsStatesAndThenShareTheNewest) {
   a.node.resume();
   EXPECT_EQ(outcomes_after(100ms), std::vector<std::string>(10, "01"));
   EXPECT_EQ(b.reads, AnswerCache::kMostRecentEpochs + 1);
+}
+
+TEST_F(Gathering, QueriesThatHoldNoStatesNeitherWaitForEarlierEpochsNorHoldUpLaterOnes) {
+  a.delay = 2s;
+  holds_states = false;
+  for (; newest <= 5; ++newest) ask();
+  holds_states = true;
+  for (; newest <= 5 + AnswerCache::kMostRecentEpochs; ++newest) ask();
+  world.run_for(100ms);
+  a.delay = 0s;
+  holds_states = false;
+  ask();
+  EXPECT_THAT(outcomes_after(100ms), ElementsAre("01"));
+  EXPECT_EQ(a.reads, 6 + AnswerCache::kMostRecentEpochs);
 }
 
 }  // namespace
