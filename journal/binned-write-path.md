@@ -133,3 +133,53 @@ These are single trials of `codes` with 167,000 cells, on blends of 18 ANUGA run
 | Normal values, in 125,000 cells and 20 steps | 1.16 | 3.2 to 3.4 | 8.8 to 9.9 | 1,350 to 1,500 | 450 |
 
 Roughness costs traffic and CPU, but leaves the histograms as they were. A finer error does the opposite.
+
+## A second pass
+
+This pass used four cores of an Emerald Rapids, at loads of 10 to 140. The kernel's figures are the least of 8 to 12 alternated trials of `quorra-binned-speed`.
+
+A profile of the valley gave the ranks 3.1 ns a value, and it was flat. The increments took 0.48, the cipher 0.22, decoding 0.22, checksums 0.16, copies 0.17, and repacking the counts 0.12. The operating system took 0.94. Nothing else took 0.1.
+
+| Change | What was measured | Before | After |
+|---|---|---|---|
+| Counts are loaded and stored as vectors. With AVX2, GCC had copied each through memory in halves, and the next load waited for both. | Counting normal values with AVX2, ns | 2.60 | 1.79 |
+| The widths of 16 groups of counts are found together, with no branch for an empty group | Counting heavy tails, ns. The valley did not change. | 4.21 | 3.68 |
+| Sensitivity gathers its summands from a table of the block's codes | Counting with three inputs, ns | 3.45 | 2.53 |
+| Four blocks are decoded at a time, and not eight, so that 1,024 runs' rows take 512 kB | Counting the valley with a second cache of 2 MB, ns. Smaller caches were not tried. | 0.94 | 0.91 |
+| Staging works out an attempt's room only when it might get a slot, and not for every sender in every pass | The share of the servers' CPU that those passes took, with 300 runs attached | 5.8% | not profiled again |
+
+### The disk's peak
+
+A whole Lockgate peaked at 801 GB for two copies, against an aim of 700. The peak comes at the end, when the states are largest and the logs average one state each.
+So a log that is as large as its state is now counted after 640 runs, and not 1,024. A lower ratio of log to state would also have added counts early in a study, when the disk is far from its peak. A log of wide histograms is still small at 640 runs, and is left alone.
+Log files are also smaller, down to a sixteenth of a state, while they keep 128 MB. Less of the oldest file then waits for the next checkpoint.
+
+These are single trials of `codes` with 33,000 cells and 30 runs at once. So that they behaved as wide shards do, they were built with no shared files and no floor of 128 MB.
+
+| Counted after | Disk at its peak, bytes a series | Checkpoints | Written; read, bytes a value |
+|---|---|---|---|
+| 1,024 runs, with large files | 769 and 757 | 171 | 1.12; 0.97 |
+| 768 runs | 694 | 188 | 1.16; 1.08 |
+| **640 runs** | **647** | 207 | 1.19; 1.19 |
+
+In proportion, Lockgate would take 680 GB, which has not been measured. The price is a fifth more checkpoints, or about 0.1 ns a value by calculation. A first map gains, since it has fewer runs to add up.
+Where records are small enough to share files, the peak did not fall: it was 833 at 1,024 runs, and 835 at 768. Those files may waste whatever the plan allows.
+
+### Other data in the kernel
+
+These are nanoseconds to count a value, 512 runs at a time, as the least of four trials.
+
+| The valley | Renumbered | Steps seven times as far apart | 3 mm | One run in 100 diverges | Heavy tails | AVX2 | No vectors |
+|---|---|---|---|---|---|---|---|
+| 1.03 | 1.06 | 0.95 | 1.77 | 2.87 | 3.80 | 1.37 | 4.71 |
+
+On normal values, one pair of `throughput --cells 125000 --runs 2000` gave 98 million values a server CPU-second at 1 cm, and 32 million with `error = 2` in the same build. The library took 4.5 ns for 5.3.
+
+### What else failed
+
+**Decoding between the increments.** The increments use every store and few other instructions, so we expected the next step's decoding to hide among them, and a row to take half the time. The commit "Try decoding the next codes between a block's increments" does that.
+The valley took 0.97 ns for 0.98, and normal values 1.60 for 1.53. The profile showed the time at the wide loads. They probably wait behind earlier increments whose addresses agree in the low 12 bits. Decoding one block at a time, without the mixing, was no faster either.
+
+**A faster encoder.** Finding a block's four extremes in one reduction took 0.86 ns for 0.82. Finding them for a whole strip first, and swapping rows in place of copying them, took 0.79. The encoder is bound by its number of vector operations, so neither was kept.
+
+**Not built.** Rows of 16-bit codes should save about 0.12 ns, but need a second decoder for levels and diverged runs, and a way to change over in the middle of a strip. By calculation, sorting networks and counting by bit planes both take more than one cycle a value, which is what an increment takes.
