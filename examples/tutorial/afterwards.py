@@ -1,6 +1,6 @@
 """What kept values allow once a study has ended. Usage: afterwards.py DIRECTORY CELL
 
-Add keep_values = true to [fields.peak] before the study starts. This needs python3-openturns.
+The study keeps the values of its peak. This needs python3-openturns.
 """
 
 import sys

@@ -133,6 +133,8 @@ void add_question_options(CLI::App& app, api::Question& question, CLI::Option* f
       "A value for each cell: a raster, a .npy file, or FILE.nc:VARIABLE");
   CLI::Option* const at =
       add("--at", question.at, "FILE", "A row for each point, line or polygon of a GIS file");
+  add("--gauge", question.gauges, "NAME=X,Y", "A row for that point, in place of --at")
+      ->excludes(at);
   add("--layer", question.layer, "NAME", "That file's layer, if it has several")->needs(at);
   add("--id", question.id, "COLUMN", "The column that names each feature (default: name, or id)")
       ->needs(at);

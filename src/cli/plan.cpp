@@ -201,6 +201,7 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"sampling_errors", sampling},
       {"stated_error", study::error_statement(study, layout)},
       {"kept_values", study::kept_values_statement(study, layout)},
+      {"keeping_advice", study::keeping_advice(study)},
       {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
       {"scenarios", study::scenarios_statement(study)},
       {"stopping", study::stopping_statement(study)},
@@ -335,6 +336,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                          "copy of the log for every run.",
                          size("rank_moments_bytes"), size("moments_log_bytes_per_run"))));
   }
+  fmt::print("{}", paragraph(plan["keeping_advice"]));
   const std::string problem = plan["why_not_on_this_machine"];
   const std::string doubt = problem.empty() ? plan["disk_warning"] : "";
   fmt::print("On this machine alone, {}\n{}",

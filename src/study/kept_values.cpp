@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "platform/base/readable.h"
 #include "study/field_costs.h"
 #include "study/kept_windows.h"
@@ -17,6 +19,8 @@ constexpr double kBytesOfWindow = 24, kBytesOfBlock = 96;
 constexpr double kWindowsOfFootprint = 4;
 
 constexpr double kBytesWorthAWarning = 10e9;
+// Of all the values that the runs send. Keeping more than both would be storing the runs.
+constexpr double kShareWorthKeeping = 0.01;
 
 }  // namespace
 
@@ -70,6 +74,30 @@ std::string kept_values_statement(const Study& study, const Layout& layout) {
       budget > 0 ? fmt::format("has used its server.kept_disk of {}", readable_bytes(budget))
                  : "has more than that, and a fifth of the disk's room is left, unless you set "
                    "server.kept_disk");
+}
+
+std::string keeping_advice(const Study& study) {
+  const Layout layout = study.fresh_layout();
+  const ShardRange all = {0, layout.shards()};
+  const double runs = study.runs.count, whole = runs * double(layout.run_bytes(all));
+  const double already = wet_bytes(study, layout, all);
+  Study keeping = study;
+  std::vector<std::string> costs;
+  for (FieldSpec& field : keeping.fields) {
+    if (field.steps > 1 || std::exchange(field.keep_values, true)) continue;
+    const double bytes = runs * (wet_bytes(keeping, layout, all) - already);
+    field.keep_values = false;
+    if (bytes <= std::max(kBytesWorthAWarning, kShareWorthKeeping * whole))
+      costs.push_back(fmt::format("{} ({})", field.name, readable_bytes(bytes)));
+  }
+  if (costs.empty()) return "";
+  return fmt::format(
+      "Recommended: keep_values = true for {}. Each size is the disk that its {} runs would take "
+      "in each replica, by the assumptions of this plan. A kept field can be asked for new gauges, "
+      "thresholds, "
+      "expressions, totals and conditions at any time, and can leave out a bad run. That cannot "
+      "be turned on once the study has begun.",
+      fmt::join(costs, ", "), study.runs.count);
 }
 
 std::string kept_disk_warning(const Study& study) {

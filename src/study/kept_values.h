@@ -20,6 +20,9 @@ double kept_disk_needed(const Study& study, const Layout& layout);
 
 // Empty if no field keeps its values.
 std::string kept_values_statement(const Study& study, const Layout& layout);
+// Recommends keep_values for each field of one step where that is cheap, with its cost. Empty if
+// there is none.
+std::string keeping_advice(const Study& study);
 // Empty unless server.kept_disk is less than is needed, or a large study has none.
 std::string kept_disk_warning(const Study& study);
 

@@ -233,11 +233,14 @@ def test_a_mesh_in_degrees_may_cross_the_date_line(cluster: Cluster) -> None:
 
 
 def test_new_gauges_need_no_file(cluster: Cluster) -> None:
-    at = {"weir": CORNER + [64.2, 17.9]}
-    answer = quorra.ask(cluster.dir, at=at, fields="depth", percentiles=[33]).squeeze()
+    gauges = {"weir, left = 1": CORNER + [64.2, 17.9]}
+    answer = quorra.ask(cluster.dir, gauges=gauges, fields="depth", percentiles=[33]).squeeze()
     assert (
         answer.depth == percentiles(worst(FEATURES["0042"]), 33) and "warning" not in answer.attrs
     )
+    assert answer.feature == "weir, left = 1"
+    with pytest.raises(quorra.BadInput, match="cannot read --gauge weir=400050"):
+        quorra.ask(cluster.dir, gauges={"weir": 400050})
 
 
 @pytest.mark.parametrize("name", ["degrees.gpkg", "degrees.geojson", "plain.csv"])
@@ -253,7 +256,8 @@ def test_a_layer_may_have_another_format_and_reference_system(cluster: Cluster, 
 
 
 @pytest.mark.parametrize("code", [27700, 4326])
-def test_a_raster_gives_each_cell_the_pixel_at_its_centre(cluster: Cluster, code: int) -> None:
+def test_a_raster_gives_each_cell_the_pixel_at_its_centre(cluster: Cluster, code: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(cluster.home)
     pixels = np.arange(1.0, 13).reshape(3, 4)
     pixels[0, 0] = -1
     raster = gdal.GetDriverByName("MEM").Create("", 4, 3, 1, gdal.GDT_Float32)
@@ -263,7 +267,7 @@ def test_a_raster_gives_each_cell_the_pixel_at_its_centre(cluster: Cluster, code
     raster.GetRasterBand(1).SetNoDataValue(-1)
     file = cluster.home / f"value{code}.tif"
     gdal.Warp(str(file), raster, dstSRS=f"EPSG:{code}", width=240, height=180)
-    answer = quorra.ask(cluster.dir, data={"v": file}, expressions={"a": "v + 0 * grid"})
+    answer = quorra.ask(cluster.dir, data={"v": file.name}, expressions={"a": "v + 0 * grid"})
     right = np.r_[np.kron(pixels[::-1], np.ones((3, 3))), -np.ones((3, SIDE))].ravel()
     assert_array_equal(answer.a_max[0], np.where(right < 0, np.nan, right))
 

@@ -1,5 +1,6 @@
 """Conditions, expressions and totals that are asked of kept fields after the runs have counted."""
 
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -13,7 +14,7 @@ from osgeo import gdal
 
 import quorra
 from support import events, hazard
-from support.cluster import Cluster, MakeCluster
+from support.cluster import QUORRA, Cluster, MakeCluster
 from support.given_values import csv, send_runs
 from support.synthetic import Array
 
@@ -275,3 +276,17 @@ def test_dry_ground_and_footprints_count_as_in_the_studys_own_expressions(
         assert_array_equal(abs(answer[name]) == 9999, abs(right) == 9999)
     assert (answer.a == 9999).any() and np.isinf(answer.c).any()
     assert np.isfinite(answer.e_upper).all()
+
+
+def test_the_plan_recommends_keeping_the_fields_that_are_cheap(make_cluster: MakeCluster) -> None:
+    def advice(cells: int, steps: int, **keys: Any) -> str:
+        fields = {"depth": {}, "peak": {"derive": "peak", "from": "depth", **keys}}
+        study = {"cells": cells, "steps": steps, "fields": fields, "runs": {"count": 1000}}
+        command = [str(QUORRA), "plan", str(make_cluster(study).study_file)]
+        printed = " ".join(subprocess.check_output(command, text=True).split())
+        return printed.partition("Recommended: keep_values = true for ")[2].partition(". ")[0]
+
+    assert advice(1000, 4) == "peak (4 MB)"
+    assert advice(1000, 4, keep_values=True) == ""
+    assert advice(8_000_000, 4) == ""  # a fifth of the runs
+    assert advice(8_000_000, 120) == "peak (32 GB)"

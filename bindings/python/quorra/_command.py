@@ -47,7 +47,11 @@ def run_program(
             "maps.nc is up to date.\n  Put it on the PATH, or open that file with xarray."
         )
     command = [program, *arguments, "--dir", directory]
-    done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+    # An export that reads a GIS file then need not look for a Python.
+    environment = {"QUORRA_PYTHON": sys.executable, **os.environ} if "export" in arguments else None
+    done = subprocess.run(
+        command, capture_output=True, text=True, stdin=subprocess.DEVNULL, env=environment
+    )
     if done.returncode not in (0, _OUTSIDE_STATED_ERROR):
         kind = refusal if done.returncode == _REFUSED else QuorraError
         raise kind(done.stderr.strip().removeprefix("error: "))

@@ -24,7 +24,8 @@ def ask(
     expressions: Mapping[str, str] = {},
     totals: Mapping[str, str] = {},
     data: Mapping[str, Any] = {},
-    at: FileName | Mapping[str, Any] = "",
+    gauges: Mapping[str, Any] = {},
+    at: FileName = "",
     layer: str = "",
     id: str = "",
     add_up: str | Sequence[str] = (),
@@ -40,25 +41,24 @@ def ask(
 
     `study` is the directory of a study, running or stopped. The other arguments are the options of
     `quorra export` (docs/guide/questions.md). A value of `data` may also be an array by cell id,
-    and `at` may be named points, as in {"bridge": (452310, 206442)}.
+    and `gauges` is like {"bridge": (452310, 206442)}.
 
     The result has the variables that quorra.open gives a field, and `run` has the runs that meet
-    `where`. With `at`, `feature` takes the place of `cell`. It does not change with the study.
-    Raises BadInput if the question cannot be answered.
+    `where`. With `at` or `gauges`, `feature` takes the place of `cell`.
+    It does not change with the study. Raises BadInput if the question cannot be answered.
     """
     from quorra._stopped import exported  # solvers import this package too
 
-    if not (where or expressions or totals or at):
-        raise BadInput("ask() needs where, expressions, totals or at.\n  Or use quorra.open.")
+    if not (where or expressions or totals or gauges or at):
+        raise BadInput("ask() needs where, expressions, totals, gauges or at.\n  Or use quorra.open.")
     with tempfile.TemporaryDirectory(prefix="quorra-question-") as folder:
-        if isinstance(at, Mapping):
-            at = _saved_points(at, Path(folder, "points.csv"))
         files = {name: _saved(one, Path(folder, f"{name}.npy")) for name, one in data.items()}
         options: dict[str, Any] = {
             "where": where,
             "expression": [f"{name}={text}" for name, text in expressions.items()],
             "total": [f"{name}={text}" for name, text in totals.items()],
             "data": [f"{name}={file}" for name, file in files.items()],
+            "gauge": [f"{name}={_listed(point)}" for name, point in gauges.items()],
             "at": os.fspath(at),
             "layer": layer,
             "id": id,
@@ -66,7 +66,7 @@ def ask(
             "field": fields,
             "percentile": percentiles,
             "exceed": thresholds,
-            "window": ",".join(map(str, window)),
+            "window": _listed(window),
             "step": () if step is None else step,
         }
         words = [f"--{key}={one}" for key, all in options.items() for one in np.ravel(all).tolist()]
@@ -85,10 +85,5 @@ def _saved(data: Any, file: Path) -> str:
     return str(file)
 
 
-def _saved_points(points: Mapping[str, Any], file: Path) -> Path:
-    import csv
-
-    with file.open("w", newline="", encoding="utf-8") as out:
-        rows = [[name, *map(float, [*point, 0][:2])] for name, point in points.items()]
-        csv.writer(out).writerows([["name", "x", "y"], *rows])
-    return file
+def _listed(numbers: Any) -> str:
+    return ",".join(map(str, np.ravel(numbers).tolist()))

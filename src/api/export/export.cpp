@@ -435,8 +435,9 @@ void check_options(const ExportOptions& options) {
   refuse_if(format.is_xdmf() && options.file.filename().string().find(':') != std::string::npos,
             "XDMF's readers cut a file's name at a colon.\n  Choose a name without one.");
   const Question& question = options.question;
-  refuse_if(format.flat && !question.at.empty(),
-            "--at makes a table.\n  End the file's name in .csv, or in .nc without --gis.");
+  refuse_if(
+      format.flat && question.has_features(),
+      "--at and --gauge make a table.\n  End the file's name in .csv, or in .nc without --gis.");
   refuse_if(!question.data.empty() && question.expressions.empty() && question.totals.empty(),
             "--data is for an expression.\n  Use its name in --expression or --total.");
   refuse_if(options.each_run && options.without_values,
@@ -448,7 +449,7 @@ void check_options(const ExportOptions& options) {
       !window.empty() && !(window.size() == 4 && window[0] <= window[2] && window[1] <= window[3]),
       "--window takes four numbers: the least x and y, and then the greatest.\n  An example "
       "is --window 3000,500,4000,1500.");
-  refuse_if(!window.empty() && !(question.at.empty() && question.totals.empty()),
+  refuse_if(!window.empty() && (question.has_features() || !question.totals.empty()),
             "--window is for maps.\n  For a total over part of the mesh, give --at a polygon.");
   refuse_if(!window.empty() && !format.has_maps(),
             "--window is for maps, and a CSV file has only the gauges.\n  Leave it out.");

@@ -128,9 +128,9 @@ class QuestionReader {
     if (options_.maps.empty() && !std::ranges::all_of(defined_, serves)) return defined_;
     std::vector<std::string> names = defined_;
     for (const FieldSpec& field : real_.fields) {
-      const bool fits = !question_.at.empty() ? field.place == 0
-                        : !is_table(options_) ? true
-                                              : is_total(real_, field) || !field.gauges.empty();
+      const bool fits = question_.has_features() ? field.place == 0
+                        : !is_table(options_)    ? true
+                                                 : is_total(real_, field) || !field.gauges.empty();
       if (field.keep_values && fits) names.push_back(field.name);
     }
     if (!names.empty()) return names;
@@ -207,9 +207,9 @@ class QuestionReader {
                                 fault, fmt::join(known, ", ")));
   }
 
-  // Those of --at, or else a table's gauges.
+  // Those of --at or --gauge, or else a table's gauges.
   void find_features() {
-    const bool has_layer = !question_.at.empty();
+    const bool has_layer = question_.has_features();
     std::optional<FieldSpec> first;
     std::vector<std::string> columns;
     for (AskedField& one : asked_.fields) {

@@ -14,7 +14,7 @@
 namespace quorra::api {
 namespace {
 
-// Calls `take` with the answer of feed/gis_inputs.py to these words.
+// Calls `take` with the answer of feed/gis_inputs.py to these words, of which the second is a file.
 void ask_python(const std::vector<std::string>& words, const study::PlaceSpec& place,
                 std::vector<std::string>& notes,
                 const std::function<void(const http::Framed&)>& take) {
@@ -22,6 +22,8 @@ void ask_python(const std::vector<std::string>& words, const study::PlaceSpec& p
   std::vector<std::string> command = study::feed_command("gis_inputs");
   command.insert(command.end(), {study::labels_of(spec).wkt, spec.units});
   command.insert(command.end(), words.begin(), words.end());
+  // The tool does not start in this folder.
+  command[command.size() - words.size() + 1] = std::filesystem::current_path() / words.at(1);
   const ToolResult result = run_tool(command, own_environment(), std::chrono::hours(1));
   constexpr std::string_view kStart = "<quorra>";  // Python may warn of something first
   const size_t start = result.output.find(kStart);
@@ -57,6 +59,36 @@ void add_geometry(Decoder& wkb, study::Shape& shape) {
   }
 }
 
+void read_layer(const Question& question, const study::PlaceSpec& place,
+                const std::vector<std::string>& columns, std::vector<std::string>& notes,
+                Features& features, std::vector<study::Shape>& shapes) {
+  std::vector<std::string> words = {"features", question.at, question.layer, question.id};
+  words.insert(words.end(), columns.begin(), columns.end());
+  ask_python(words, place, notes, [&](const http::Framed& answer) {
+    answer.header.at("names").get_to(features.names);
+    answer.header.at("all_columns").get_to(features.all_columns);
+    Decoder rest(answer.arrays);
+    for (const nlohmann::json& name : answer.header.at("columns"))
+      features.columns[name] = next_numbers(rest, features.names.size());
+    while (shapes.size() < features.names.size()) add_geometry(rest, shapes.emplace_back());
+  });
+}
+
+void add_gauge(const std::string& text, size_t axes, Features& features,
+               std::vector<study::Shape>& shapes) {
+  const size_t equals = text.rfind('=');
+  std::string point = text.substr(equals + 1);
+  std::erase(point, ' ');
+  const size_t comma = point.find(',');
+  const auto x = study::parse_number(point.substr(0, comma));
+  const auto y = comma == point.npos ? 0 : study::parse_number(point.substr(comma + 1));
+  if (equals == text.npos || (comma == point.npos && axes != 1) || !x || !y)
+    throw UserError(
+        fmt::format("cannot read --gauge {}.\n  Write it like weir=452310.5,206442.", text));
+  features.names.push_back(text.substr(0, equals));
+  shapes.emplace_back().add(0, {{*x, *y}});
+}
+
 std::optional<study::Mesh> mesh_of(const study::PlaceSpec& place) {
   if (!place.mesh || place.mesh->is_grid()) return std::nullopt;
   return study::read_checked_mesh(*place.mesh, place.cells);
@@ -68,24 +100,17 @@ Features read_features(const Question& question, const study::PlaceSpec& place,
                        const std::vector<std::string>& columns, std::vector<std::string>& notes) {
   if (!place.mesh)
     throw UserError("--at needs to know where the cells are.\n  Give the study a [mesh].");
-  std::vector<std::string> words = {"features", question.at, question.layer, question.id};
-  words.insert(words.end(), columns.begin(), columns.end());
   Features features;
   std::vector<study::Shape> shapes;
-  ask_python(words, place, notes, [&](const http::Framed& answer) {
-    answer.header.at("names").get_to(features.names);
-    answer.header.at("all_columns").get_to(features.all_columns);
-    Decoder rest(answer.arrays);
-    for (const nlohmann::json& name : answer.header.at("columns"))
-      features.columns[name] = next_numbers(rest, features.names.size());
-    while (shapes.size() < features.names.size()) add_geometry(rest, shapes.emplace_back());
-  });
+  for (const std::string& gauge : question.gauges)
+    add_gauge(gauge, place.mesh->shape.size(), features, shapes);
+  if (shapes.empty()) read_layer(question, place, columns, notes, features, shapes);
   study::Cut cut = study::cut_shapes(*place.mesh, mesh_of(place).value_or(study::Mesh()), shapes);
   if (cut.pieces.empty()) {
     throw UserError(fmt::format(
         "no feature of {} is on the mesh, so nothing was exported.\n  {} Check the reference "
         "systems of both, and that x comes first.",
-        question.at.string(), cut.extents));
+        question.at.empty() ? "--gauge" : question.at.string(), cut.extents));
   }
   features.pieces = std::move(cut.pieces), features.on_mesh = std::move(cut.on_mesh);
   const auto off = std::ranges::count(features.on_mesh, 0.0);

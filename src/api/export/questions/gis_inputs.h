@@ -18,7 +18,7 @@ struct Features {
   std::vector<std::string> all_columns;
 };
 
-// Those of the question's `at`, with any of the `columns` that its layer has.
+// Those of the question's `gauges` or `at`, with any of the `columns` that its layer has.
 Features read_features(const Question& question, const study::PlaceSpec& place,
                        const std::vector<std::string>& columns, std::vector<std::string>& notes);
 Features gauges_as_features(const study::FieldSpec& field);

@@ -12,12 +12,14 @@ struct Question {
   std::string where;
   std::vector<std::string> expressions, totals;  // each is NAME=TEXT
   std::vector<std::string> data;                 // each is NAME=FILE
+  std::vector<std::string> gauges;               // each is NAME=X,Y
   std::filesystem::path at;
   std::string layer, id;  // of that file; empty: its only layer, and the usual column
   std::vector<std::string> add_up;
 
+  bool has_features() const { return !at.empty() || !gauges.empty(); }
   bool empty() const {
-    return where.empty() && expressions.empty() && totals.empty() && at.empty();
+    return where.empty() && expressions.empty() && totals.empty() && !has_features();
   }
 };
 
