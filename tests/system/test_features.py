@@ -256,7 +256,9 @@ def test_a_layer_may_have_another_format_and_reference_system(cluster: Cluster, 
 
 
 @pytest.mark.parametrize("code", [27700, 4326])
-def test_a_raster_gives_each_cell_the_pixel_at_its_centre(cluster: Cluster, code: int, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_raster_gives_each_cell_the_pixel_at_its_centre(
+    cluster: Cluster, code: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.chdir(cluster.home)
     pixels = np.arange(1.0, 13).reshape(3, 4)
     pixels[0, 0] = -1

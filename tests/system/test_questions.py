@@ -259,7 +259,7 @@ def test_dry_ground_and_footprints_count_as_in_the_studys_own_expressions(
     answer = quorra.ask(
         cluster.dir,
         expressions={"a": "12 - level", "b": "level - cell_x", "c": "arrival * 1"},
-        totals={"d": events.FIELDS["area"]["total"], "e": "level - 4"},
+        totals={"d": events.FIELDS["area"]["total"], "e": "level - 4", "f": "level"},
     )
     for name, of in {
         "a": "freeboard",
@@ -276,6 +276,7 @@ def test_dry_ground_and_footprints_count_as_in_the_studys_own_expressions(
         assert_array_equal(abs(answer[name]) == 9999, abs(right) == 9999)
     assert (answer.a == 9999).any() and np.isinf(answer.c).any()
     assert np.isfinite(answer.e_upper).all()
+    assert_allclose(answer.f_values, own.level_values.where(own.level_values > 0, 0).sum("cell"))
 
 
 def test_the_plan_recommends_keeping_the_fields_that_are_cheap(make_cluster: MakeCluster) -> None:

@@ -50,7 +50,9 @@ def ask(
     from quorra._stopped import exported  # solvers import this package too
 
     if not (where or expressions or totals or gauges or at):
-        raise BadInput("ask() needs where, expressions, totals, gauges or at.\n  Or use quorra.open.")
+        raise BadInput(
+            "ask() needs where, expressions, totals, gauges or at.\n  Or use quorra.open."
+        )
     with tempfile.TemporaryDirectory(prefix="quorra-question-") as folder:
         files = {name: _saved(one, Path(folder, f"{name}.npy")) for name, one in data.items()}
         options: dict[str, Any] = {

@@ -30,7 +30,7 @@ struct AskedField {
   std::vector<study::FieldSpec> kept;
   std::string sum;  // the name of its sum over the features, if that is asked for
 
-  bool is_plain() const { return formula.program.size() == 1; }
+  bool is_plain() const { return kept.front().name == field.name; }  // the kept field itself
   bool is_rounded() const;
   bool has_data_at(const study::Piece& piece) const;
 };

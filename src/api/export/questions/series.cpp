@@ -10,7 +10,7 @@ namespace {
 
 using study::Interval;
 
-constexpr size_t kValuesInBatch = 1 << 15, kMostPiecesInBatch = 256;
+constexpr size_t kValuesInBatch = 1 << 15;
 
 // Gives the bin of a value that was read back from its code.
 using BinFinder = std::function<Interval(double)>;
@@ -55,14 +55,29 @@ struct SeriesMaker::Input {
 // other.
 class SeriesMaker::Batch {
  public:
-  explicit Batch(const SeriesMaker& maker)
+  Batch(const SeriesMaker& maker, const KeptBlock& block)
       : maker_(maker),
+        block_(block),
         runs_(maker.runs_.size()),
         is_rounded_(maker.asked_.is_rounded()),
-        columns_(maker.inputs_.size()) {}
+        has_parameters_(std::ranges::any_of(maker.inputs_,
+                                            [](const Input& one) { return !one.of_runs.empty(); })),
+        ever_wet_(block.cells, has_parameters_),
+        columns_(maker.inputs_.size()) {
+    for (const Input& input : maker.inputs_) {
+      if (!input.operand.kept) continue;
+      std::visit([&](auto values) { find_wet_cells(values, input.dry); },
+                 block.values[*input.operand.kept]);
+    }
+  }
 
-  void run(const KeptBlock& block, std::span<const study::Piece> pieces, const Visit& visit) {
-    gather(block, pieces);
+  // If the formula has a parameter, every run counts as wet.
+  bool is_ever_wet(const study::Piece& piece) const {
+    return ever_wet_[piece.cell - block_.first_cell];
+  }
+
+  void run(std::span<const study::Piece> pieces, const Visit& visit) {
+    gather(pieces);
     evaluate();
     if (is_rounded_) bound();
     for (size_t i = 0; i < pieces.size(); ++i) {
@@ -78,59 +93,74 @@ class SeriesMaker::Batch {
 
  private:
   struct Column {
-    std::vector<double> turned;  // a kept field's values, as [piece][run]
+    std::vector<double> turned;  // a kept field's values, as [piece that is ever wet][run]
     std::vector<double> values;  // for each entry
     std::vector<Interval> bounds;
     std::optional<KnownBins> bins;
   };
 
-  void gather(const KeptBlock& block, std::span<const study::Piece> pieces) {
-    is_wet_.assign(pieces.size() * runs_, false);
+  void gather(std::span<const study::Piece> pieces) {
+    offsets_.clear();
+    for (const study::Piece& piece : pieces) {
+      if (is_ever_wet(piece)) offsets_.push_back(piece.cell - block_.first_cell);
+    }
+    is_wet_.assign(offsets_.size() * runs_, has_parameters_);
     for (size_t k = 0; k < columns_.size(); ++k) {
       const Input& input = maker_.inputs_[k];
-      if (!input.of_runs.empty()) std::ranges::fill(is_wet_, true);
       if (!input.operand.kept) continue;
-      const auto turn = [&](auto values) { take(values, block, pieces, input.dry, columns_[k]); };
-      std::visit(turn, block.values[*input.operand.kept]);
+      std::visit([&](auto values) { turn(values, input.dry, columns_[k]); },
+                 block_.values[*input.operand.kept]);
     }
-    entries_.resize(pieces.size() * (runs_ + 1));
+    entries_.resize(pieces.size() + is_wet_.size() + 1);
     starts_.assign(1, 0);
-    for (size_t i = 0; i < pieces.size(); ++i) {
+    const uint8_t* is_wet = is_wet_.data();
+    for (const study::Piece& piece : pieces) {
       size_t end = starts_.back() + 1;
-      const uint8_t* const is_wet = &is_wet_[i * runs_];
-      for (uint32_t run = 0; run < runs_; ++run) entries_[end] = run, end += is_wet[run];
+      uint32_t* const entries = entries_.data();
+      for (uint32_t run = 0, runs = is_ever_wet(piece) ? runs_ : 0; run < runs; ++run)
+        entries[end] = run, end += *is_wet++;
       starts_.push_back(end);
     }
     for (size_t k = 0; k < columns_.size(); ++k) {
       const Input& input = maker_.inputs_[k];
       std::vector<double>& values = columns_[k].values;
       values.resize(starts_.back());
+      const double* from = input.operand.kept ? columns_[k].turned.data() : input.of_runs.data();
       for (size_t i = 0; i < pieces.size(); ++i) {
         if (const auto& of_piece = input.operand.of_piece) {
           std::fill_n(&values[starts_[i]], starts_[i + 1] - starts_[i], of_piece(pieces[i]));
           continue;
         }
-        const double* const from =
-            input.operand.kept ? &columns_[k].turned[i * runs_] : input.of_runs.data();
         values[starts_[i]] = input.dry;
         for (size_t at = starts_[i] + 1; at < starts_[i + 1]; ++at) values[at] = from[entries_[at]];
+        if (input.operand.kept && is_ever_wet(pieces[i])) from += runs_;
       }
     }
   }
 
   // Each run's row is passed over once, since its neighbour is a whole block further on.
-  void take(auto values, const KeptBlock& block, std::span<const study::Piece> pieces, double dry,
-            Column& column) {
-    column.turned.resize(pieces.size() * runs_);
+  void turn(auto values, double dry, Column& column) {
+    column.turned.resize(is_wet_.size());
     double* const turned = column.turned.data();
     uint8_t* const is_wet = is_wet_.data();
-    for (size_t run = 0, runs = runs_; run < runs; ++run) {
-      const auto* const row = &values[maker_.runs_[run].place * block.cells];
-      for (size_t i = 0, first = block.first_cell; i < pieces.size(); ++i) {
-        const double value = row[pieces[i].cell - first];
-        if (value != dry) is_wet[i * runs + run] = true;
+    const std::span<const size_t> offsets = offsets_;
+    for (size_t run = 0, runs = runs_; run < runs && !offsets.empty(); ++run) {
+      const auto* const row = &values[maker_.runs_[run].place * block_.cells];
+      for (size_t i = 0; i < offsets.size(); ++i) {
+        const double value = row[offsets[i]];
+        is_wet[i * runs + run] |= value != dry;
         turned[i * runs + run] = value;
       }
+    }
+  }
+
+  // This goes along the rows, and so is many times quicker than turning them.
+  template <class Real>
+  void find_wet_cells(std::span<const Real> values, double dry) {
+    const std::span<uint32_t> ever_wet = ever_wet_;
+    for (const KeptRuns::Run& run : maker_.runs_) {
+      const Real* const row = &values[run.place * block_.cells];
+      for (size_t i = 0; i < ever_wet.size(); ++i) ever_wet[i] |= row[i] != Real(dry);
     }
   }
 
@@ -159,6 +189,7 @@ class SeriesMaker::Batch {
       }
       all.emplace_back(bounds);
     }
+    if (maker_.asked_.is_plain()) return bounds_.swap(columns_.front().bounds);
     bounds_.resize(results_.size());
     study::bound_results(maker_.asked_.formula, all, bounds_);
     for (size_t at = 0; !maker_.marks_.of_inputs.empty() && at < bounds_.size(); ++at)
@@ -205,10 +236,13 @@ class SeriesMaker::Batch {
   }
 
   const SeriesMaker& maker_;
+  const KeptBlock& block_;
   const size_t runs_;
-  const bool is_rounded_;
+  const bool is_rounded_, has_parameters_;
+  std::vector<uint32_t> ever_wet_;  // for each of the block's cells
+  std::vector<size_t> offsets_;     // in the block, of the pieces that are ever wet
   std::vector<Column> columns_;
-  std::vector<uint8_t> is_wet_;    // as [piece][run]
+  std::vector<uint8_t> is_wet_;    // as [piece that is ever wet][run]
   std::vector<uint32_t> entries_;  // each one's run
   std::vector<size_t> starts_;     // of each piece's entries, and the end
   std::vector<study::CellValues> operands_;
@@ -255,13 +289,15 @@ SeriesMaker::~SeriesMaker() = default;
 
 void SeriesMaker::make(const KeptBlock& block, std::span<const study::Piece> pieces,
                        const Visit& visit) const {
-  const size_t most = std::clamp<size_t>(kValuesInBatch / runs_.size(), 1, kMostPiecesInBatch);
-  Batch batch(*this);
+  Batch batch(*this, block);
   std::vector<study::Piece> some;
+  size_t values = 0;
   for (const study::Piece& piece : pieces) {
     if (asked_.has_data_at(piece)) some.push_back(piece);
-    if (some.size() < most && &piece != &pieces.back()) continue;
-    batch.run(block, some, visit);
+    values += batch.is_ever_wet(piece) ? runs_.size() : 1;
+    if (values < kValuesInBatch && &piece != &pieces.back()) continue;
+    batch.run(some, visit);
+    values = 0;
     some.clear();
   }
 }

@@ -30,10 +30,15 @@ class Tally {
  private:
   // Until a run has a wet piece, it has 0 in a sum, and else NaN.
   struct Row {
-    std::vector<double> centres;
+    RunFigure alike;              // of the pieces that are the same in every run
+    std::vector<double> centres;  // of the others; empty if there are none
     std::vector<study::Interval> bounds;
   };
 
+  double nothing() const { return rule_ == Rule::kSum ? 0 : NAN; }
+  double joined(double so_far, double value) const;
+  RunFigure joined(const RunFigure& so_far, const RunFigure& figure) const;
+  RunFigure at(const Row& row, size_t run) const;
   void combine(Row& row, size_t run, const RunFigure& figure) const;
 
   const Rule rule_;
