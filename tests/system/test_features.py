@@ -92,10 +92,10 @@ def write_layer(
 ) -> Path:
     dataset = ogr.GetDriverByName("GPKG").CreateDataSource(str(file))
     layer = dataset.CreateLayer("buildings", system(code))
-    layer.CreateFields([ogr.FieldDefn("Name"), ogr.FieldDefn("worth", ogr.OFTReal)])
+    layer.CreateFields([ogr.FieldDefn("Name"), ogr.FieldDefn("WORTH", ogr.OFTReal)])
     for (name, geometry), value in zip(features.items(), worth):
         feature = ogr.Feature(layer.GetLayerDefn())
-        feature["Name"], feature["worth"] = name, value
+        feature["Name"], feature["WORTH"] = name, value
         feature.SetGeometry(geometry)
         layer.CreateFeature(feature)
     return file

@@ -118,8 +118,11 @@ def _features(mesh: _MeshSystem, path: str, layer_name: str, id: str, *wanted: s
     is_real = {index for index, field in enumerate(layer.schema) if field.GetType() == ogr.OFTReal}
     if id and id not in fields and id != layer.GetFIDColumn():
         raise BadInput(f"it has no column {id}, but only: {', '.join(fields)}")
-    usual = [name for word in ("name", "id") for name in fields if name.lower() == word]
-    id_field = fields.get(id or next(iter(usual), ""))
+    all_columns = list(fields)
+    for name in (*wanted, "name", "id"):  # a shapefile's columns are often in capitals
+        if alike := [one for one in all_columns if one.lower() == name.lower()]:
+            fields.setdefault(name, fields[alike[0]])
+    id_field = fields.get(id) if id else fields.get("name", fields.get("id"))
     columns: dict[str, list[float]] = {name: [] for name in wanted if name in fields}
     extent = layer.GetExtent(can_return_null=True) or [0]
     transformation = mesh.transformation(layer.GetSpatialRef(), Path(path).name, extent, True)
@@ -159,7 +162,7 @@ def _features(mesh: _MeshSystem, path: str, layer_name: str, id: str, *wanted: s
         mesh.notes.append(
             f"Polygons that were not valid have been mended: {len(mended)}, such as {mended[0]}."
         )
-    header = {"names": names, "columns": list(columns), "all_columns": list(fields)}
+    header = {"names": names, "columns": list(columns), "all_columns": all_columns}
     return header, np.array(list(columns.values()), "<f8").tobytes() + b"".join(shapes)
 
 
