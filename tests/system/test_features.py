@@ -209,6 +209,13 @@ def test_a_feature_is_dry_only_if_all_its_cells_are(cluster: Cluster) -> None:
     assert (answer.level_lower <= right + 1e-6).all() and (right - 1e-6 <= answer.level_upper).all()
 
 
+def test_the_worst_freeboard_is_the_lowest(cluster: Cluster) -> None:
+    layer, room = cluster.home / "buildings.gpkg", {"room": "worth - depth"}
+    answer = quorra.ask(cluster.dir, at=layer, expressions=room, each_run=True).squeeze("step")
+    depths = np.stack([worst(one) for one in FEATURES.values()], 1)
+    assert_array_equal(answer.room_values, WORTH - depths)
+
+
 def test_a_section_along_the_cells_sides_counts_its_flow_once(cluster: Cluster) -> None:
     lines = {"up": [[30, 10], [30, 50]], "down": [[30, 50], [30, 10]], "slant": [[0, 0], [20, 20]]}
     sections = {name: shape("LINESTRING", path) for name, path in lines.items()}

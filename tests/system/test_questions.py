@@ -99,6 +99,16 @@ def test_a_conditional_map_of_an_expression_goes_to_a_gis(cluster: Cluster) -> N
     assert raster.GetMetadata()["run"].split() == list(map(str, np.flatnonzero(WIDTH > 100)))
 
 
+@pytest.mark.parametrize("words", ["a.xmf", "a.nc --gis", "a.gpkg --map feet_p50 --above 3"])
+def test_every_format_says_which_runs_it_is_of(cluster: Cluster, words: str) -> None:
+    name, *options = words.split()
+    question = "--where", "width > 100", "--expression", "feet = peak / 0.3048"
+    printed = cluster.quorra("export", cluster.home / name, *options, *question).stdout
+    assert f"with {(WIDTH > 100).sum()} runs" in printed
+    contents = (cluster.home / name).read_bytes().replace(b"&gt;", b">")
+    assert b"width > 100" in contents and b"feet_p50" in contents
+
+
 def test_a_window_has_its_own_cells_data(cluster: Cluster) -> None:
     damage = {"damage": DAMAGE.format("peak")}
     part = quorra.ask(
@@ -276,6 +286,10 @@ def test_dry_ground_and_footprints_count_as_in_the_studys_own_expressions(
         assert_array_equal(abs(answer[name]) == 9999, abs(right) == 9999)
     assert (answer.a == 9999).any() and np.isinf(answer.c).any()
     assert np.isfinite(answer.e_upper).all()
+    gauges = {str(cell): events.CENTRES[cell] for cell in (0, 2000)}
+    times = quorra.ask(cluster.dir, gauges=gauges, fields="arrival")
+    assert_array_equal(times.arrival, own.arrival.sel(cell=[0, 2000]))
+    assert np.isnan(times.arrival_mean).all()  # since it may never come
     assert_allclose(answer.f_values, own.level_values.where(own.level_values > 0, 0).sum("cell"))
 
 

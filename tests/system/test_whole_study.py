@@ -4,14 +4,18 @@ import json
 import os
 import pty
 import random
+import runpy
 import shutil
 import signal
 import subprocess
 import sys
 import time
 
+import numpy as np
+import pandas
 import pytest
 
+import quorra
 from support.cluster import QUORRA, TIMEOUT_S, ROOT, send_signal, wait_until
 from support.studies import attempts_started, check_file, check_live, solver, synthetic_study
 
@@ -203,6 +207,34 @@ def test_the_tutorial_runs(make_cluster):
     assert len(checks) == 5 and all("in 400 of 400 cells" in line for line in checks)
     for line in checks:
         assert float(line.split()[4]) <= (0.01 if line.startswith("peak") else 0.1)
+
+
+def test_the_tutorial_goes_from_a_pilot_to_losses_by_building(make_cluster):
+    cluster = make_cluster()
+    shutil.copytree(ROOT / "examples/tutorial", cluster.home, dirs_exist_ok=True)
+    study = cluster.study_file.read_text()
+    for count in (3, 8):
+        cluster.study_file.write_text(study.replace("count = 200", f"count = {count}"))
+        cluster.run()
+    section = (ROOT / "docs/guide/tutorial.md").read_text().partition("## 6.")[2]
+    command = section.split("```sh\n")[1].split("```")[0].replace("--dir chute", "--dir study")
+    path = {"PATH": f"{QUORRA.parent}:{os.environ['PATH']}"}
+    subprocess.run(
+        command, shell=True, cwd=cluster.home, env=cluster.environment | path, check=True
+    )
+
+    maps, buildings = quorra.open(cluster.dir), pandas.read_csv(cluster.home / "buildings.csv")
+    flood = runpy.run_path(str(cluster.home / "chute.py"))["flood"]
+    inputs = (maps[f"parameter_{name}"].values[:, None] for name in ("inflow", "roughness"))
+    depths = np.max(list(flood(*inputs, 30)), axis=0)[:, buildings.x.astype(int)]
+    shares = np.interp(depths - buildings.floor.values, [0, 0.5, 2], [0, 0.3, 0.8])
+    losses = buildings.value.values * shares
+    right = np.c_[losses, losses.sum(axis=1)].max(axis=0)  # the p95 of eight
+    table = pandas.read_csv(cluster.home / "losses.csv")
+    assert table.feature.fillna(table.field).tolist() == [*buildings.name, "loss_sum"]
+    assert right[-1] > 0 and set(table.runs) == {8}
+    assert (table.p95_lower <= right + 1).all() and (right - 1 <= table.p95_upper).all()
+    assert (table.p95_upper - table.p95_lower <= 0.6 * 0.02 * buildings.value.sum()).all()
 
 
 def test_the_cluster_guide_plans_the_study_that_it_shows(tmp_path):

@@ -161,10 +161,11 @@ class QuestionReader {
       return one;
     }
     one.formula = (totals_.contains(name) ? totals_ : expressions_).at(name);
-    std::vector<bool> are_low;
+    std::vector<bool> are_low, are_high;
     for (const std::string& input : one.formula.names) {
       if (is_of_the_study(input)) one.kept.push_back(kept_field(input));
       are_low.push_back(is_of_the_study(input) && one.kept.back().low_is_worse);
+      are_high.push_back(is_of_the_study(input) && !are_low.back());
     }
     if (one.kept.empty()) refuse_name(name, "has no kept field in it");
     const FieldSpec shape = std::ranges::max(one.kept, {}, &FieldSpec::steps);
@@ -176,7 +177,11 @@ class QuestionReader {
               .derived = shape.derived,
               .keep_values = true}};
     field.time = shape.time;
-    field.low_is_worse = one.formula.rises_with(are_low);
+    // A freeboard falls as the level rises, and there is no key here with which to say so.
+    Formula negated = one.formula;
+    negated.program.push_back({Formula::Operation::kNegate});
+    field.low_is_worse = one.formula.rises_with(are_low) ||
+                         (negated.rises_with(are_high) && !negated.rises_with(are_low));
     if (totals_.contains(name) || is_total(real_, shape)) one.kind = AskedKind::kTotal;
     for (const FieldSpec& input : one.kept) {
       if (input.place != shape.place ||

@@ -73,15 +73,13 @@ class Sheet::Filler {
     if (parts_.empty()) begin(series.otherwise.centre);
     const std::vector<KeptRuns::Run>& runs = plan_.runs.with_values();
     values_.clear();
-    bool has_infinity = std::isinf(usual_) && series.runs.size() < runs.size();
     series.for_each(runs.size(), usual_, [&](size_t run, const RunFigure& figure) {
       const auto [least, most] = figure.bounds;
       values_.push_back({runs[run].index, key_of(least), key_of(figure.centre), key_of(most)});
-      has_infinity |= std::isinf(least) || std::isinf(most);
     });
     for (size_t index = 0; index < parts_.size(); ++index) {
       Part& part = parts_[index];
-      if (!values_.empty()) read(index, has_infinity, part.figures);
+      if (!values_.empty()) read(index, part.figures);
       const std::vector<Real>& figures = values_.empty() ? part.if_usual : part.figures;
       for (size_t layer = 0; layer < figures.size(); ++layer)
         put(sheet_.maps_[index], layer, cell, figures[layer]);
@@ -118,8 +116,7 @@ class Sheet::Filler {
         parts_.push_back({needs, Reader(reader, question.planes)});
       }
     }
-    for (size_t index = 0; index < parts_.size(); ++index)
-      read(index, std::isinf(usual_), parts_[index].if_usual);
+    for (size_t index = 0; index < parts_.size(); ++index) read(index, parts_[index].if_usual);
   }
 
   Real placed(double value) const {
@@ -143,8 +140,19 @@ class Sheet::Filler {
     }
   }
 
-  void read(size_t index, bool has_infinity, std::vector<Real>& figures) {
+  bool has_infinity(const Part& part) const {
+    size_t listed = 0;
+    for (const Value& value : values_) {
+      if (!part.needs[value.place]) continue;
+      if (std::max(-value.least, value.most) > estimator::kLargestKey<Real>) return true;
+      ++listed;
+    }
+    return std::isinf(usual_) && listed < size_t(std::ranges::count(part.needs, 1));
+  }
+
+  void read(size_t index, std::vector<Real>& figures) {
     assign(parts_[index]);
+    const bool has_no_mean = plan_.field.moments && has_infinity(parts_[index]);
     const LayerPlan& layers = plan_.parts[index].reads;
     figures.resize(count_of(plan_.parts[index].layers));
     for (const auto& [layer, value] : layers.constants) figures[layer] = Real(value);
@@ -152,7 +160,7 @@ class Sheet::Filler {
       auto layer = question.layers.begin();
       for (const estimator::Statistic& statistic : question.map.statistics) {
         auto all = parts_[index].reader.read(statistic);
-        if (has_infinity && about(statistic.kind).needs == estimator::Option::kMoments)
+        if (about(statistic.kind).needs == estimator::Option::kMoments && has_no_mean)
           all.fill(NAN);
         for (const Plane plane : question.map.planes) {
           // A reader gives the largest number for infinity.
