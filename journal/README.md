@@ -28,7 +28,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Staging in real bytes](staging-in-bytes.md): slots that shrink to a run's codes, and why they cannot deadlock.
 - [The codes and the histograms of a binned field](binned-codes.md): bins, chains, and what each change gained.
 - [What it costs a rank to take in and count a binned field](binned-write-path.md): the roofline, and what each change gained.
-- [Reading a field whose state is on disk](binned-reads.md): watched maps, quick reads, kept codes, and two wrong bounds.
+- [Reading a field whose state is on disk](binned-reads.md): watched maps, a first map's roofline, quick reads, kept codes, and two wrong bounds.
 - [Planning a study with binned fields](planning-binned-fields.md): asking each field for its costs, pilots, the disk's projection, and the report's two errors.
 - [Footprints](footprints.md): why the servers know nothing of `outside`, and how a short footprint is kept from passing for dry ground.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.

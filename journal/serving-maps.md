@@ -40,6 +40,7 @@ That has a price of its own, which we found by reasoning and did not measure: a 
 ten epochs would hold ten copies of a rank's state. So only two recent epochs are gathered at a time.
 Other requests wait, and then read the ledger afresh instead of using the epoch that they first saw.
 They all get the newest one and share its answer, so overload raises the sharing.
+The maps of a binned field [are exempt](binned-reads.md#quick-reads-do-not-wait-for-slow-ones).
 
 ## Where the time goes
 

@@ -57,7 +57,7 @@ def _get(
 
 
 def _run_for_much_output(command: list[Any]) -> subprocess.CompletedProcess[bytes]:
-    """`subprocess.run` would collect 32 kB at a time and then join it all, at 2.5 times the cost."""
+    """`subprocess.run` would collect 32 kB at a time and join it all, at 2.5 times the cost."""
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe) as process:
         assert process.stdout and process.stderr
