@@ -65,4 +65,27 @@ The temperature's codes take 0.84 bytes a value, nearly three times a flood's, b
 | Bytes written for a value, in both copies | 1.2 | 1.4 |
 
 **A whole run misses the bar of 1%.** It sends 360 million doubles in a minute, so even the roofline's 1.5 ns is 0.9%. Its acknowledgment took 0.5 s more, in which the ranks write and sync 500 MB.
-To meet the bar, a solver needs idle cores for its threads, and the launcher must start the next run during `finish`, as it does by default. One server's share, with 256 runs at once, has not been run.
+To meet the bar, a solver needs idle cores for its threads, and the launcher must start the next run during `finish`, as it does by default.
+
+### One server's share
+
+We ran 500,000 cells with a start every 0.23 s, which is 256 runs at once. The ranks had 16 cores of an idle machine, and the solvers the other 16. Its disk had room for only 158 runs, so no log was counted, and there were no faults. Each is one trial.
+
+| | 2 ranks, 1 coding thread | 4 ranks, 4 coding threads |
+|---|---|---|
+| `blocked_share`, of which `finish` | **0.076,** 0.058 | **0.124,** 0.117 |
+| Acknowledgments: the median, and the slowest | 2.4 s, 14 s | 8.3 s, 20 s |
+| The median send of 500,000 doubles | 1.24 ms | 0.94 ms |
+| The servers' CPU, over the whole trial | 0.7 cores | 0.6 cores |
+| Their memory | 5.8 GB | 5.8 GB |
+
+**The disk is the limit, and not the cores.** The two copies of a run are 246 MB, so the pace needs 1.05 GB/s before any log is counted. The disk took 1.4 GB/s from a plain write of 8 GB, and the ranks got about 0.8 GB/s from it over 39 GB.
+Even at 1.4 GB/s and with no queue, an acknowledgment would take 0.18 s, which is 0.3% of a run. The median sends add 0.75%, or 0.56% on four threads. So the bar needs coding threads and a disk of several GB/s, or a solver that does not wait in `finish`.
+The second trial's processors also waited more for their host, so it does not show that further ranks do harm.
+
+### How many ranks a host gets
+
+In the first trial, the two ranks' loops took 49 of the servers' 76 CPU-seconds, for 19 GB of codes. So one loop takes in about 400 MB/s with its copies, and one rank cannot use a large host.
+A study that does not give `server.ranks` now begins with a rank for each 8 GB that its running solvers have to send, by the plan's upper estimate. With runs of a minute, that is at most a third of a loop.
+A host gets at most one rank for each 8 cores, and fewer if memory or shards are short. Small studies thus keep their two ranks, and hosts of 8 cores their one.
+Several loops in one rank would spare the processes, but all of a rank's shards share its staging, its ledger and its log. That was not built. No trial has yet had a disk fast enough to show the gain.

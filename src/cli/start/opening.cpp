@@ -86,6 +86,20 @@ study::Machine machine_of_ranks(const study::StudyDirectory& directory,
                                                           : fs::path(host_config.data_dir));
 }
 
+// The hosts are taken to be like this machine, if it is one of them. Packed runs need the
+// cores themselves.
+uint32_t ranks_unasked(const study::Study& study, const study::Layout& layout,
+                       const std::vector<cluster::HostConfig>& host_configs) {
+  const auto hosts = static_cast<uint32_t>(host_configs.size());
+  const uint32_t fewest =
+      hosts >= cluster::kHostsForQuorum ? cluster::kHostsForQuorum : study.server.ranks;
+  if (study.runs.scheduler == study::SchedulerKind::kPacked ||
+      std::ranges::none_of(host_configs, cluster::is_this_machine, &cluster::HostConfig::host))
+    return fewest;
+  const uint32_t each = study::ranks_worth_a_host(study, layout, study::this_machine("."), hosts);
+  return each > 1 ? std::max(each * hosts, fewest) : fewest;
+}
+
 // Before the directory is made, which would fix the very sizes that a refusal asks to lower.
 void check_room_to_begin(const fs::path& path, const study::Study& study,
                          const study::Layout& layout, const HostOptions& host_options) {
@@ -258,8 +272,8 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
   } else {
     const bool recount = founding || study.server.ranks != before.server.ranks;
     study::ServerSpec server = study.server;
-    if (founding && !server.ranks_given && host_configs.size() >= cluster::kHostsForQuorum)
-      server.ranks = cluster::kHostsForQuorum;
+    if (founding && !server.ranks_given)
+      server.ranks = ranks_unasked(study, directory.layout(), host_configs);
     if (founding) server.ranks = host_options.ranks.value_or(server.ranks);
     deal(roster, server, recount, host_options, host_configs, start);
     while (lowers_ranks &&

@@ -14,6 +14,7 @@
 #include "study/field_costs.h"
 #include "study/kept_values.h"
 #include "study/log_limits.h"
+#include "study/sizing/memory.h"
 #include "study/slab_size.h"
 #include "study/state_memory.h"
 
@@ -34,6 +35,11 @@ constexpr double kUsableDisk = 0.95;           // the rest is for the ledger, et
 constexpr double kLedgerBytes = 64e6;
 constexpr double kCheckpointsUnderWay = 3;    // one that a rank writes, and two that it fetches
 constexpr double kEpochsUntilTruncation = 2;  // one to learn of a checkpoint, and one to fetch it
+
+// A rank takes all its runs in on one thread. See journal/coding-in-the-solver.md.
+constexpr uint32_t kCoresOfRank = 8;
+constexpr double kBytesInFlightOfRank = 8e9;
+constexpr uint32_t kFewestShardsOfRank = 4;
 
 double checkpoint_bytes(const Needs& needs) {
   return (needs.state + needs.overflow + needs.only_on_disk) / needs.shards;
@@ -141,6 +147,22 @@ RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, 
   disk.reserve = uint64_t(std::clamp((1 - kUsableDisk) * room / 2, checkpoint,
                                      kLedgerBytes + kCheckpointsUnderWay * checkpoint));
   return disk;
+}
+
+uint32_t ranks_worth_a_host(const Study& study, const Layout& layout, const Machine& machine,
+                            uint32_t hosts) {
+  const double wanted = std::min(needs_of(study, layout).staging / kBytesInFlightOfRank,
+                                 double(layout.shards()) / kFewestShardsOfRank);
+  const uint32_t cores = std::max(kCoresOfRank, study.server.threads);
+  auto ranks = uint32_t(std::clamp<double>(wanted / hosts, 1, std::max(machine.cores / cores, 1u)));
+  const MemoryPlan memory(study, layout, study.runs.count);
+  // As each rank must have room for its own buffers, even after a host has been lost.
+  const auto needed = [&] {
+    const uint32_t primaries = memory.primaries_among(left_by_a_host(ranks * hosts));
+    return ranks * memory.most(primaries, memory.buffered_staging(primaries), cores);
+  };
+  while (ranks > 1 && needed() > machine.memory) --ranks;
+  return ranks;
 }
 
 uint32_t solver_ranks_in(const std::vector<std::string>& command) {

@@ -94,4 +94,9 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
 void check_descriptor_limit(size_t limit);
 void check_run_count(const Layout& layout, uint32_t runs);
 
+// How many ranks each of so many such machines should begin with, if the study file does not say.
+// It is 1 unless the runs are large, and the machine has the cores and the memory for more.
+uint32_t ranks_worth_a_host(const Study& study, const Layout& layout, const Machine& machine,
+                            uint32_t hosts);
+
 }  // namespace quorra::study
