@@ -68,3 +68,23 @@ A continued job with another footprint needed nothing new, because a save has al
 
 A mesh's fingerprint is a sum over all its cells, so a footprint's centres cannot be compared with it. The study's directory therefore keeps the coordinates of such a place's cells,
 as it does for an expression that uses `cell_x`. For a grid that is one row and one column. For a mesh in a file, a run that gives centres reads one whole coordinate at a time.
+
+## The whole shape
+
+`scripts/bench watershed` has two kept and weighted peaks on 400 million cells. Its first trial gave right answers, under faults. These were the costs that it showed, on a busy machine with 300 runs counted.
+
+| What | Before | After | Change |
+|---|---|---|---|
+| The servers' CPU for a lone run, when the domain grows from 40 million cells | 1.8 times | 1.2 times | Each shard has a part in every epoch, at about 0.2 ms, and the profile of that is flat. So shards that footprints leave dry are four times as wide: 48 in place of 192. |
+| `quorra up` | 26 s | 10 s at first, then 1.3 s | The grid's fingerprint was taken at every start. It is now kept while the study file's text is the same. Its sums must keep their order, so a table of signs was all that could speed it. |
+| `quorra.open` | 10 s and 3.2 GB | 0.7 s and 80 MB | The ids are a range that is never written out. xarray and pandas each did so in two places. A notebook's display of the dataset still does. |
+| A window of a million cells | A request for each row | 0.2 s in Python; 0.2 to 0.7 s to export | Both ask for a `box`. An export is of a study whose grid has been cut down, so no format had to learn of windows. |
+| One map of all the cells, as a GeoTIFF | It fetched all 32 layers | 12.5 s | An export asks only for the maps that it writes. |
+| `maps.nc` | 74 GB, by its shape | 1.2 GB, in 4 minutes | Its chunks are deflated, and one that equals the last is not deflated again. Only one thread at a time deflates and writes. |
+
+The page needed nothing: it already drew one cell in 1,681, and opened in 0.8 s.
+
+On an idle machine, 2,000 runs with 300 at once then took 95 s, with a rank and the leader killed. The slowest acknowledgment took 2.0 s, and a copy took 0.92 GB of memory and 5.2 GB of disk.
+`blocked_share` was 0.07, because those events last 10 s and the median acknowledgment took 0.55 s. A run of 4 million cells cost its solver 51 ms and 64 MB. The whole 20,000 runs have not been tried.
+
+We first read 100 MB for that solver. `getrusage` carries a parent's peak over `exec`, so it was the benchmark's own Python.

@@ -71,7 +71,7 @@ The bytes of a run were within 2% in all four. The real flood is blends of 18 AN
 | normal | 1,000 | 1,350 | 394 | 375 |
 
 **Footprints are foreseen much less well.** In 3,000 runs that each reached 1% of 4 million cells, a rank ended with 141 MB. The plan gave 571 MB without a pilot, 71 MB from 32 runs, and 225 MB from 300.
-The plan therefore says so when a pilot's runs seldom wet the same cells.
+The plan therefore says so when a pilot's runs seldom wet the same cells, and [goes by their codes](#footprints-and-long-series).
 
 The sample was then cut to 1,024 series, and read on eight threads, because each step that it has costs a chain of every logged run. With 400,000 cells and 120 steps, `quorra status` went from 0.45 to 0.21 s, and projected the same disk.
 
@@ -112,3 +112,22 @@ It is one key of the runs, and not of each field, because the field that has `ou
 For 16 cells and 100,000 steps, the plan charged each step the 23 kB of bookkeeping that has belonged to a bundle since [steps were bundled](many-steps.md). It also halved the state between two ranks, although there is only one shard.
 With `error = 2` the least memory fell from 4.6 to 2.3 GB, for 496 MB of state, and a rank that counted 250 runs peaked at 0.85 GB. With the default estimator it fell from 3.6 to 1.3 GB, and the peak was 0.77 GB.
 Most of what is left is the allowance for a checkpoint and a reader that each hold on to the only shard while it is replaced. Those runs met neither, but a slow disk could.
+
+A constant reader and one checkpoint took the first of those ranks to 1.12 GB in 420 runs. The allowance stays, since nothing stops the worst case. The plan now prints its *usual* figure for every study, with the states that a round doubles:
+0.99 GB for that rank, and 0.69 GB for the default estimator's. That term was added after seeing these measurements.
+
+### The disk, from few footprints
+
+A sample of 1,024 series says little when each run wets one in a thousand: from 32 runs it had no wet series at all, and the plan gave no histograms. But the ranks know the size of a run's codes exactly.
+If the runs seldom wet the same series, the plan now takes a wet value to be 1.2 bytes of those, and spreads them over the series that `footprint_share` implies. The sample gives only the number of bins.
+
+Each study had 3,000 runs on 4 million cells, with a mean footprint of 1%. The figures are one copy's histograms in MB, as planned from 32, 300 and all of the runs. The last log was not yet counted, so the truth is a little above the checkpoints.
+
+| Values | By the sample | By the codes | Checkpoints at the end |
+|---|---|---|---|
+| streams | 0, 2.6, 13 | 18, 9.3, 22 | 15 |
+| valley | 42, 269, 355 | 134, 248, 294 | 164 |
+| spillway, which was not used to make the model | | 32, 52, 58 | 50 |
+| streams, with footprints of about 6% that were not declared | | 64, 45, 80 | 24 |
+
+So the figure was from nothing to 2.2 times the truth, and is now from 0.6 to 1.8 times, if the share is right. What remains is mostly the bins, which are counted from 0. The first 32 runs also lacked the large events, which make half of the volume.

@@ -209,10 +209,10 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"warnings", advice_from_pilot(study)},
       {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
       {"why_not_on_this_machine", why_not_here(as_started, planned, memory)}};
-  if (planned.logged_as_sent > 0) {
-    plan["rank_usual_memory_bytes"] = std::ceil(memory.usual(
-        primaries, needs.logged_as_sent / planned.logged_as_sent, runs_per_s, threads));
-  }
+  const double of_planned =
+      planned.logged_as_sent > 0 ? needs.logged_as_sent / planned.logged_as_sent : 1;
+  plan["rank_usual_memory_bytes"] =
+      std::ceil(memory.usual(primaries, of_planned, runs_per_s, threads));
   return plan;
 }
 
@@ -261,6 +261,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
       aligned({{"Servers", "each rank", fmt::format("all {}", study.server.ranks)},
                {"  estimator state", size("rank_state_bytes"), size("state_bytes")},
                each_and_all("  least memory", "rank_least_memory_bytes"),
+               each_and_all("  in use while all goes well, about", "rank_usual_memory_bytes"),
                each_and_all("  staging, to hold every run in flight", "rank_full_staging_bytes"),
                each_and_all(
                    fmt::format("  most memory, with {} of staging", size("rank_staging_bytes")),
@@ -275,7 +276,8 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])},
                {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
-  if (plan.contains("rank_usual_memory_bytes")) {
+  if (std::ranges::any_of(study.fields,
+                          [](const auto& field) { return field.error.has_value(); })) {
     fmt::print(
         "{}",
         paragraph(fmt::format(

@@ -173,7 +173,7 @@ class BinnedCosts final : public FieldCosts {
     double bytes = 0;
     for (const uint32_t own : layout_.scenarios.shares(runs)) {
       bytes += sample_
-                   ? sample_->bytes_of_histogram(error_, own) + wet_share_ * sums
+                   ? sample_->bytes_of_histogram(error_, own, reach_) + wet_share_ * sums
                    : wet_share_ * std::min(reach_ * own, 1.0) * (histogram(reach_ * own) + sums);
     }
     return (1 + estimator::kSampleShare) * series_in(layout_, field_) * bytes;

@@ -17,6 +17,9 @@ enum ProfilePlace : uint8_t { kLeast, kP1, kP5, kP25, kP50, kP75, kP95, kP99, kM
 constexpr double kBytesOfBase = 0.16;  // a code's part of its block's head and base
 constexpr double kBytesOfWindow = 3;   // a series' first bin, and how many it has
 constexpr double kBytesOfStray = 3;
+// For footprints: see journal/planning-binned-fields.md.
+constexpr double kBytesOfWetCode = 1.2;
+constexpr double kGuessedBins = 200;  // of a wet series, if the sample has none
 
 // An error of a 2,000th of the spread is below the median's sampling error in a million runs.
 constexpr double kTooManyBins = 1000;
@@ -116,6 +119,19 @@ double FieldSample::bytes_of_histogram(estimator::ErrorInUnits wanted, uint32_t 
     }
   }
   return bytes / double(std::max<uint64_t>(series, 1));
+}
+
+double FieldSample::bytes_of_histogram(estimator::ErrorInUnits wanted, uint32_t final_runs,
+                                       double reach) const {
+  if (reach == 1 || !code_bytes || !is_seldom_wet()) return bytes_of_histogram(wanted, final_runs);
+  const double of_run = *code_bytes / kBytesOfWetCode;  // the share of the series that one wets
+  const double ever = std::min(of_run / reach, 1.0) * -std::expm1(-reach * final_runs);
+  if (!(ever > 0)) return 0;
+  const BinRuler ruler(wanted);
+  double bins = wet.empty() ? kGuessedBins : 0;
+  for (const Profile& profile : wet)
+    bins += std::max(ruler.between(profile[kLeast], profile[kMost]), 1.0) / double(wet.size());
+  return ever * (kBytesOfWindow + bytes_of_counts(bins, of_run * final_runs / ever));
 }
 
 std::string FieldSample::advice(estimator::ErrorInUnits wanted, const std::string& field,

@@ -28,10 +28,15 @@ struct FieldSample {
   double ever_wet_share() const { return series > 0 ? double(wet.size()) / double(series) : 0; }
   // Of one run's values. It errs upwards.
   double run_wet_share() const;
+  // Whether different runs mostly wet different series.
+  bool is_seldom_wet() const { return run_wet_share() <= 0.15 * ever_wet_share(); }
 
   // These two are means over all series, for a binned field with that error.
   double bytes_of_run(estimator::ErrorInUnits error) const;
   double bytes_of_histogram(estimator::ErrorInUnits error, uint32_t final_runs) const;
+  // Likewise, if an average run attaches only the share `reach` of the cells. Few runs then show
+  // few of the cells that will be wet, so it goes by the size of their codes.
+  double bytes_of_histogram(estimator::ErrorInUnits error, uint32_t final_runs, double reach) const;
 
   // Whole sentences, with the remedy, if that error is far too fine for these values or coarser
   // than their spread. Usually empty.

@@ -10,8 +10,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr double kSeldomWet = 0.15;  // of the runs, in an average wet series
-
 std::filesystem::path samples_file(const study::StudyDirectory& directory) {
   return directory.path() / study::Entry::kLauncher / "samples.json";
 }
@@ -95,7 +93,7 @@ std::string size_by_pilot(study::Study& study, const std::filesystem::path& pilo
     sized.push_back(fmt::format("{} ({} runs, ever wet in {:.3g}% of {} sampled series)",
                                 field.name, sample.runs, 100 * sample.ever_wet_share(),
                                 sample.series));
-    if (field.error && sample.run_wet_share() <= kSeldomWet * sample.ever_wet_share()) {
+    if (field.error && sample.is_seldom_wet()) {
       doubts += fmt::format(
           " Its runs seldom wet the same cells of {}, so more runs will reach others, and may take "
           "several times the disk.",

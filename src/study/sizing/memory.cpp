@@ -328,8 +328,8 @@ double MemoryPlan::usual(uint32_t primaries, double share, double runs_per_s,
       std::min(due, buffered_staging(primaries) / room) * slot * (1 - still_to_send);
   const double epoch = std::clamp(runs_per_s * kUsualEpochSeconds, 1.0, due) * slot;
   const double record_share = usual_record_share(slot, load.logged_as_sent - spared, load.kept);
-  return kProgramBytes + tables_ + load.state + load.bookkeeping + links(due) + staged +
-         with_codes(study_.server.replicas * record_share * epoch) +
+  return kProgramBytes + tables_ + load.state + most_doubled(load.state) + load.bookkeeping +
+         links(due) + staged + with_codes(study_.server.replicas * record_share * epoch) +
          kUsualShareOfWorking * working_buffers(threads);
 }
 

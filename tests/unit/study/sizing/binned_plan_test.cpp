@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "study/field_costs.h"
+#include "study/field_sample.h"
 #include "study/kept_values.h"
 #include "study/sizing/forecast.h"
 #include "study/sizing/memory.h"
@@ -109,6 +110,37 @@ Study watershed() {
   study.sources = {{.name = "depth", .outside = 0}};
   study.runs = {.count = 20'000, .concurrency = 1000};
   return study;
+}
+
+TEST(BinnedPlan, OnlyALargeStudyOnLargeHostsGetsFurtherRanks) {
+  const auto ranks = [](const Study& study, unsigned cores, double memory, uint32_t hosts) {
+    return ranks_worth_a_host(study, study.fresh_layout(), {.cores = cores, .memory = memory},
+                              hosts);
+  };
+  const Study lockgate = binned_study();
+  EXPECT_EQ(ranks(lockgate, 8, 128e9, 3), 1);
+  EXPECT_EQ(ranks(lockgate, 32, 512e9, 2), 4);
+  EXPECT_EQ(ranks(lockgate, 32, 4e9, 2), 1);
+  EXPECT_EQ(ranks(lockgate, 1024, 1e15, 3), 4);  // or each would have too few shards
+  EXPECT_EQ(ranks(binned_study(10'000), 128, 512e9, 1), 1);
+  EXPECT_EQ(ranks(watershed(), 128, 512e9, 1), 1);
+}
+
+TEST(BinnedPlan, FootprintsThatMissedTheSampleStillGetTheirHistograms) {
+  Study study = watershed();
+  constexpr double kCodesOfRun = 1e6;
+  study.fields[0].sample =
+      std::make_shared<FieldSample>(FieldSample{.runs = 32,
+                                                .series = 1024,
+                                                .error = study.fields[0].error,
+                                                .code_bytes = kCodesOfRun / 400e6});
+  const auto over_codes = [&](uint32_t runs) {
+    study.runs.count = runs;
+    return needs_of(study, study.fresh_layout()).only_on_disk / (kCodesOfRun * runs);
+  };
+  EXPECT_NEAR(over_codes(3000), 1.1, 0.3);  // whole studies had 0.8 to 1.25
+  EXPECT_GT(over_codes(300), over_codes(3000));
+  EXPECT_LT(over_codes(20'000), over_codes(3000));
 }
 
 TEST(BinnedPlan, ShardsAreWiderWhereFootprintsLeaveThemDry) {
