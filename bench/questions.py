@@ -109,7 +109,7 @@ def _questions(study: Study, work: Questions) -> dict[str, list[Callable[[], Any
 
 def measure(work: Questions) -> Figures:
     warnings.simplefilter("ignore")
-    error = {"absolute_error": work.absolute_error} if work.absolute_error else {}
+    error: Any = {"absolute_error": work.absolute_error} if work.absolute_error else {}
     changes = {
         "mesh": {"shape": [_COLUMNS, work.cells // _COLUMNS]},
         "fields": {"depth": {"keep_values": True, **error}},
