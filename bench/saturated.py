@@ -26,6 +26,7 @@ class Saturated(Workload):
     core_share: float = 0.06
     most_taken: float = 0.6
     first_rank_speed: float = 1  # beside the others'
+    log_ratio: float = 0  # as server.checkpoint_log_ratio
     viewers: int = 2
     seconds: float = 60
 
@@ -58,7 +59,8 @@ def count_in_logs(study: Study, words: str) -> int:
 
 
 def measure(workload: Saturated) -> Figures:
-    with Study(workload, show_progress=False) as study:
+    changes = {"server": {"checkpoint_log_ratio": workload.log_ratio}} if workload.log_ratio else {}
+    with Study(workload, changes, show_progress=False) as study:
         with small_servers(study, workload):
             began = time.time()
             hosts = study.start_runs(stop_after=workload.seconds)

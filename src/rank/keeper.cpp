@@ -264,7 +264,6 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
 }
 
 void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
-  room_for_copies_ = room_for_copies;
   delete_spent(caught_up);
   for (const auto& [id, arrival] : arrivals_) {
     if (!arrival.writing && arrival.run->whole()) write_arrived(id.token);  // if a sender has left
@@ -273,6 +272,9 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
   file_bytes_ = arriving_bytes_ = 0;
   for (const auto& [id, extent] : kept_) file_bytes_ += extent.bytes;
   for (const auto& [id, arrival] : arrivals_) arriving_bytes_ += arrival.bytes;
+  // If the copies could not be made anyway, nothing is gained by refusing every handoff.
+  const double room = std::max(context_.space.room() + double(file_bytes_), 0.0);
+  room_for_copies_ = double(room_for_copies) <= room ? room_for_copies : uint64_t(room * 3 / 4);
   for (auto& [channel_id, sender] : senders_) grant(channel_id, sender);
 
   // If it reopened whenever a little was freed, a shard could stay a whole budget behind for ever.

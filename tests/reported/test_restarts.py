@@ -1,10 +1,11 @@
 """While busy ranks restart, the study goes on acknowledging. It sheds no rank early, and loses no
 run.
 
-These tests share the machine, so they only print how long the study was delayed. `RestartUnderLoad`
-in tests/sim/scenarios/stalls_test.cpp limits that delay, in simulated time.
+These tests share the machine, which can make any rank slow enough to be shed in the end. So the
+delay, and later sheddings, are checked in simulated time: by `RestartUnderLoad` in
+tests/sim/scenarios/stalls_test.cpp, and by saturation_test.cpp beside it.
 
-They need root, and control groups of version 1. Each case takes some minutes.
+They need root, and control groups of version 1. Each case takes about two minutes.
 """
 
 import contextlib
@@ -12,7 +13,7 @@ import os
 import signal
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Iterator
 
 import pytest
 
@@ -20,7 +21,7 @@ from reported.stress_rig import Group, Study, repeating
 from support.cluster import send_signal
 from support.synthetic import Ensemble
 
-RANKS, WARM_UP, BATCH = 8, 120, 200
+RANKS, WARM_UP, BATCH = 8, 320, 200
 ENSEMBLE = Ensemble("normal", cells=32_000, steps=40, seed=3)
 STUDY = {
     "cells": ENSEMBLE.cells,
@@ -63,36 +64,16 @@ def study(tmp_path: Path) -> Iterator[Study]:
         yield study
 
 
-def play_batch(study: Study, first: int) -> tuple[float, Any]:
-    load = (f"--first-run={first}", "--seconds=10", "--ranks=4", "--start-interval=0.1")
-    return time.monotonic(), study.play(ENSEMBLE, first + BATCH, 100, *load)
-
-
 def kill_ranks(study: Study, count: int) -> None:
     for pid in list(study.rank_pids().values())[:count]:
         send_signal(pid, signal.SIGKILL)
 
 
-def time_a_restart(study: Study) -> float:
-    kill_ranks(study, RANKS)
-    began = last_late = time.monotonic()
-    while time.monotonic() < last_late + 3:  # a shard is shown as late only after a second
-        status = study.brief()
-        if status.get("late_shards") or not status.get("fully_replicated"):
-            last_late = time.monotonic()
-        time.sleep(0.25)
-    return last_late - began
-
-
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("killed", [1, RANKS // 2, RANKS])
 def test_a_busy_study_sheds_no_rank_early_in_a_restart(study: Study, killed: int) -> None:
-    began, solvers = play_batch(study, WARM_UP)
-    assert solvers.wait() == 0
-    calm = time.monotonic() - began
-    restart = time_a_restart(study)
-
-    began, solvers = play_batch(study, WARM_UP + BATCH)
+    load = (f"--first-run={WARM_UP}", "--seconds=10", "--ranks=4", "--start-interval=0.1")
+    solvers = study.play(ENSEMBLE, WARM_UP + BATCH, 100, *load)
     time.sleep(15)
     shed_before, safe_until = study.in_logs(SHED), time.monotonic() + SAFE_S
     kill_ranks(study, killed)
@@ -102,9 +83,7 @@ def test_a_busy_study_sheds_no_rank_early_in_a_restart(study: Study, killed: int
         shed = study.in_logs(SHED)
         assert shed == shed_before or time.monotonic() > safe_until
         time.sleep(0.25)
-    print(f"{time.monotonic() - began:.0f} s, for {calm:.0f}; a restart alone takes {restart:.0f}")
+    print(f"shed after the recovery: {study.in_logs(SHED)[len(shed_before) :]}")
     assert solvers.returncode == 0
     assert recovered
-    assert sorted(study.check(ENSEMBLE)) == list(range(WARM_UP + 2 * BATCH))
-    if shed := study.in_logs(SHED)[len(shed_before) :]:
-        pytest.xfail(f"on an overloaded machine, a rank may be shed after the recovery: {shed}")
+    assert sorted(study.check(ENSEMBLE)) == list(range(WARM_UP + BATCH))

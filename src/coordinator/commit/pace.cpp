@@ -9,6 +9,8 @@ namespace {
 
 constexpr double kMostSlowdown = 3;
 constexpr Duration kLongestWait = 2s;
+constexpr Duration kLongestEpoch = 4s;
+constexpr double kFewestRunsCutTo = 8;  // since the time may all have gone on syncs
 
 // A run's share of the time that counting it takes. It is 1 when a log is halfway to overgrown,
 // and next to nothing for a rank that keeps up.
@@ -34,8 +36,15 @@ void Pace::step(Time now, std::span<const Rank> ranks) {
   owed_ = seconds_per_run_ > 0 ? std::max(owed_ - seconds(elapsed) / seconds_per_run_, 0.0) : 0;
 }
 
+// A short epoch shows only that so many would fit, and not that more would not.
+void Pace::note_epoch(size_t runs, Duration took) {
+  const double fit = double(runs) * seconds(kLongestEpoch) / seconds(took + 1ms);
+  runs_in_time_ = std::max(fit, took > kLongestEpoch ? kFewestRunsCutTo : runs_in_time_);
+}
+
 size_t Pace::most_runs() const {
-  return size_t(std::clamp(seconds(kLongestWait) / std::max(seconds_per_run_, 1e-9), 1.0, 1e9));
+  return size_t(
+      std::clamp(seconds(kLongestWait) / std::max(seconds_per_run_, 1e-9), 1.0, runs_in_time_));
 }
 
 }  // namespace quorra::coordinator

@@ -25,15 +25,18 @@ class Pace {
   void step(Time now, std::span<const Rank> ranks);
   // These runs are being committed.
   void spend(size_t runs) { owed_ += double(runs); }
+  // An epoch of only binned fields, whose time goes by its runs, has been appended.
+  void note_epoch(size_t runs, Duration took);
 
   bool allows_more() const { return owed_ <= 0; }
-  // So that the wait after an epoch is short.
+  // So that an epoch is short, as is the wait after it.
   size_t most_runs() const;
 
  private:
   Time now_;
   double seconds_per_run_ = 0;
-  double owed_ = 0;  // runs that have yet to be waited for
+  double runs_in_time_ = 1e9;  // for an epoch
+  double owed_ = 0;            // runs that have yet to be waited for
 };
 
 }  // namespace quorra::coordinator

@@ -43,5 +43,17 @@ TEST(Pace, AnEpochIsCutSoThatTheWaitAfterItIsShort) {
   EXPECT_EQ(pace.most_runs(), 1);
 }
 
+TEST(Pace, ALongEpochCutsTheNextUntilOneIsQuickAgain) {
+  Pace pace;
+  pace.note_epoch(1, 300ms);
+  EXPECT_GT(pace.most_runs(), 1000);
+  pace.note_epoch(101, 20s);
+  EXPECT_EQ(pace.most_runs(), 20);
+  pace.note_epoch(1, 20s);
+  EXPECT_EQ(pace.most_runs(), 8);
+  pace.note_epoch(8, 100ms);
+  EXPECT_GT(pace.most_runs(), 300);
+}
+
 }  // namespace
 }  // namespace quorra::coordinator
