@@ -48,7 +48,8 @@ def run_program(
         )
     command = [program, *arguments, "--dir", directory]
     # An export that reads a GIS file then need not look for a Python.
-    environment = {"QUORRA_PYTHON": sys.executable, **os.environ} if "export" in arguments else None
+    reads_files = any(str(one).startswith(("--at=", "--data=")) for one in arguments)
+    environment = {"QUORRA_PYTHON": sys.executable, **os.environ} if reads_files else None
     done = subprocess.run(
         command, capture_output=True, text=True, stdin=subprocess.DEVNULL, env=environment
     )
