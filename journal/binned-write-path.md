@@ -183,3 +183,20 @@ The valley took 0.97 ns for 0.98, and normal values 1.60 for 1.53. The profile s
 **A faster encoder.** Finding a block's four extremes in one reduction took 0.86 ns for 0.82. Finding them for a whole strip first, and swapping rows in place of copying them, took 0.79. The encoder is bound by its number of vector operations, so neither was kept.
 
 **Not built.** Rows of 16-bit codes should save about 0.12 ns, but need a second decoder for levels and diverged runs, and a way to change over in the middle of a strip. By calculation, sorting networks and counting by bit planes both take more than one cycle a value, which is what an increment takes.
+
+### Beside the last release again
+
+This is `scripts/bench codes`, three times on each commit in turn, on an idle EPYC of 32 cores, as [before](#beside-the-last-release). Every answer passed its check. The table gives the medians, with the ranges.
+
+| On the valley | `dea97ece`, `error = 2` | `cb94b0cb`, 1 cm | Ratio | Aim |
+|---|---|---|---|---|
+| Million values a server CPU-second | 42.2 (40.9 to 43.3) | 244 (235 to 245) | 5.8, or 5.6 with the count once idle | 5 |
+| The ranks' memory, GB | 4.05 (4.01 to 4.06) | 0.55 (0.54 to 0.56) | 0.135 | 0.15 |
+| The library, ns a value | 4.6 (4.4 to 5.2) | 4.1 (4.1 to 4.2) | 0.90 | 1 |
+| Bytes written a value | 2.97 | 1.00, and 0.06 once idle | | 1.3 |
+| Disk at its peak; at the end, bytes a series | 1,410; 1,280 | 930; 350 | | |
+| Acknowledgments' p99, s | 3.5 (3.3 to 3.9) | 0.80 (0.69 to 0.83) | | |
+
+Of the 4.1 ns a value, counting takes 2.0, the ranks' loops 1.1, records 0.4, syncing 0.3 and coordination 0.3.
+**Most of the gain is the coordinator's,** which fell from 0.9 ns to 0.2 once solvers [shared their keys](cost-of-a-run.md). The ranks take 3.8 ns, for 3.7 before. But they now write more checkpoints, and the old commit was 6% slower on this machine than on the last.
+Counting takes 1.2 ns on the Emerald Rapids, and we do not know why it takes 2.0 here.
