@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
+#include "cli/operate/which_runs.h"
 #include "cli/start/started_study.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/supervisor/processes.h"
@@ -94,6 +95,8 @@ int export_study(const std::string& path, api::ExportOptions options) {
   warn_of_unread_weights(directory);
   fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
              done.runs, readable_bytes(done.bytes));
+  if (!done.nearest.runs.empty())
+    fmt::print("{}", nearest_runs(options.question.nearest, done.nearest));
   if (!done.warning.empty()) fmt::print(stderr, "warning: {}\n", done.warning);
   return done.verdict.outside > 0 ? Command::kOutsideStatedError : 0;
 }
@@ -141,6 +144,12 @@ void add_question_options(CLI::App& app, api::Question& question, CLI::Option* f
   add("--add-up", question.add_up, "FIELD", "Also FIELD_sum, each run's sum over the features")
       ->delimiter(',')
       ->needs(at);
+  add("--nearest", question.nearest, "MAP",
+      "Name the run that is nearest to a map, such as peak_p95");
+  app.add_flag("--which-run", question.which_run,
+               "Also FIELD_min_run and FIELD_max_run: which run has each")
+      ->needs(file)
+      ->group("Questions about kept fields");
 }
 
 Command::Action define_export(CLI::App& app) {

@@ -13,6 +13,7 @@
 #include "study/config/expression.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
+#include "study/directory/replay.h"
 #include "study/footprint.h"
 #include "study/mesh/globe.h"
 #include "study/mesh/solver_file.h"
@@ -181,7 +182,7 @@ int feed(const std::string& path, const FeedOptions& options) {
       {"ended", options.ended},
       {"command", options.command},
       {"ids", options.ids},
-      {"delete", options.remove},
+      {"delete", options.remove && !study::is_a_replay(directory.path())},
       {"own_files", options.own_files},
       {"preview", options.preview},
       {"dir_is_scratch", has_file},

@@ -24,8 +24,10 @@ struct AttachConfig {
   bool may_yet_fit = false;
   std::string timeline;
   std::string model;  // see study::kModelVariable
+  std::string
+      replay;  // the directory of the replay that it is part of, if any: it then sends nothing
   QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, threads, notify, claim_token,
-                over_memory, may_yet_fit, timeline, model)
+                over_memory, may_yet_fit, timeline, model, replay)
 };
 
 // Accepts null, and the options of any version of the header.

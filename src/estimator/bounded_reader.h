@@ -38,7 +38,8 @@ class BoundedReader {
     Figures figures = centres_.reader.read(statistic);
     const bool is_mean = statistic.kind == Statistic::Kind::kMean;
     const bool is_moment = about(statistic.kind).needs == Option::kMoments;
-    if (!wants_bounds_ || (is_moment && !is_mean)) return figures;
+    if (!wants_bounds_ || (is_moment && !is_mean) || ExtremeRun<Real>::is_wanted(statistic))
+      return figures;
     const Figures low = least_.reader.read(statistic), high = most_.reader.read(statistic);
     for (const Plane plane : {Plane::kLower, Plane::kConfidenceLower})
       figures[size_t(plane)] = std::min(low[size_t(plane)], high[size_t(plane)]);

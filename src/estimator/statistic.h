@@ -26,7 +26,9 @@ struct Statistic {
     kUnexplained,
     kMainInput,
     kLevel,
-    kRate
+    kRate,
+    kRunOfMinimum,
+    kRunOfMaximum
   };
   Kind kind = Kind::kPercentile;
   double argument = 0;  // as about() names it; an input is its place in the field's list
@@ -34,7 +36,7 @@ struct Statistic {
 };
 
 // Of a field, in the study file.
-enum class Option : uint8_t { kNone, kMoments, kSensitivity, kRates };
+enum class Option : uint8_t { kNone, kMoments, kSensitivity, kRates, kKeptValues };
 
 struct KindOfStatistic {
   std::string_view name;           // in the HTTP API, where the argument follows it
@@ -72,6 +74,10 @@ constexpr KindOfStatistic about(Statistic::Kind kind) {
       return {"level:", "return_period", false, Option::kRates};
     case Statistic::Kind::kRate:
       return {"rate:", "threshold", true, Option::kRates};
+    case Statistic::Kind::kRunOfMinimum:
+      return {"min_run", nullptr, true, Option::kKeptValues};
+    case Statistic::Kind::kRunOfMaximum:
+      return {"max_run", nullptr, true, Option::kKeptValues};
   }
   return {};
 }
@@ -81,7 +87,7 @@ constexpr bool has_threshold(Statistic::Kind kind) {
 }
 
 constexpr auto kStatisticKinds = [] {
-  std::array<Statistic::Kind, size_t(Statistic::Kind::kRate) + 1> kinds{};
+  std::array<Statistic::Kind, size_t(Statistic::Kind::kRunOfMaximum) + 1> kinds{};
   for (size_t i = 0; i < kinds.size(); ++i) kinds[i] = static_cast<Statistic::Kind>(i);
   return kinds;
 }();

@@ -1,6 +1,7 @@
 // The weighted statistics of a kept field, with its dry mark, or of its changes from a baseline.
 #pragma once
 
+#include "estimator/extreme_run.h"
 #include "estimator/pairing.h"
 
 namespace quorra::estimator {
@@ -52,11 +53,14 @@ class WeightedReader {
   using Series = WeightedSeries<Real>;
   using Wet = typename Series::Wet;
 
-  // For a manifest of so many runs, which have `dry` where they are not wet. `mark` is the number
-  // that the field stores for dry ground, if it has one.
-  WeightedReader(const MapQuestion& question, const Weighting& weighting, uint32_t runs, Real dry,
-                 std::optional<Real> mark)
-      : series_(question, weighting, runs), mark_(mark) {
+  // The `manifest` outlives it, and its runs have `dry` where they are not wet. `mark` is the
+  // number that the field stores for dry ground, if it has one.
+  WeightedReader(const MapQuestion& question, const Weighting& weighting,
+                 std::span<const uint32_t> manifest, Real dry, std::optional<Real> mark)
+      : series_(question, weighting, manifest.size()), mark_(mark) {
+    const uint32_t runs = manifest.size();
+    if (std::ranges::any_of(question.statistics, ExtremeRun<Real>::is_wanted))
+      extreme_run_.emplace(series_, manifest);
     if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
       pairing_.emplace(decode<std::vector<uint32_t>>(partners), series_, runs, dry, mark_);
     dry_ = to_key(pairing_ ? 0 : dry);
@@ -86,6 +90,8 @@ class WeightedReader {
   }
 
   Series::Figures read(const Statistic& statistic) {
+    if (extreme_run_ && ExtremeRun<Real>::is_wanted(statistic))
+      return {extreme_run_->read(statistic.kind, wet_, dry_), NAN, NAN, NAN, NAN, NAN};
     auto figures = hazard_ && MarkedHazard<Real>::is_wanted(statistic) ? hazard_->read(statistic)
                                                                        : series_.read(statistic);
     if (mark_ && about(statistic.kind).needs == Option::kMoments && has_no_sum()) figures.fill(NAN);
@@ -107,6 +113,7 @@ class WeightedReader {
   const std::optional<Real> mark_;
   std::optional<Pairing<Real>> pairing_;
   std::optional<MarkedHazard<Real>> hazard_;
+  std::optional<ExtremeRun<Real>> extreme_run_;
   Series::Key dry_ = 0;
   std::span<const Wet> wet_;
 };

@@ -12,7 +12,8 @@
 #include "launcher/files/work_dirs.h"
 #include "launcher/launcher.h"
 #include "launcher/lease.h"
-#include "launcher/packed_scheduler.h"
+#include "launcher/local_scheduler.h"
+#include "launcher/schedulers.h"
 #include "launcher/slurm_scheduler.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -99,7 +100,7 @@ class Shift {
                          : first_launchers_servers(directory, study, lease_, stop)),
         work_dirs_(study, directory.path(), directory.credentials(),
                    directory.layout().estimator.planned_runs),
-        scheduler_(make_scheduler(study.runs, site.allocation)),
+        scheduler_(make_scheduler(directory, study.runs, site.allocation, work_dirs_, further)),
         peers_(directory.path(), further ? site.allocation.name : "", study.runs.silence_timeout,
                site.term != 0 ? std::optional(site.term) : std::nullopt),
         doorbell_(site.host, site.listen.empty() ? site.host : site.listen, peers_.own().notify),
@@ -142,30 +143,6 @@ class Shift {
   bool has_left_jobs() const { return has_left_jobs_; }
 
  private:
-  std::unique_ptr<Scheduler> make_scheduler(const study::RunsSpec& runs,
-                                            const Allocation& allocation) {
-    const std::string timeline = directory_.timeline();
-    switch (runs.scheduler) {
-      case study::SchedulerKind::kLocal:
-        return std::make_unique<LocalScheduler>(timeline, own_environment(),
-                                                Gpus(runs, own_environment()));
-      case study::SchedulerKind::kSlurm: {
-        study::SlurmSpec slurm = runs.slurm;
-        if (runs.gpus_per_run > 0)  // first, so that the user's own option wins
-          slurm.options.insert(slurm.options.begin(), fmt::format("--gpus={}", runs.gpus_per_run));
-        return std::make_unique<SlurmScheduler>(timeline, slurm);
-      }
-      case study::SchedulerKind::kPacked:
-        // Two allocations may share a machine, and must not adopt each other's jobs.
-        return std::make_unique<PackedScheduler>(PackedScheduler::Config{
-            further_ ? timeline + "-" + allocation.name : timeline, runs.packed, allocation,
-            [this](JobId id) { return work_dirs_.work_dir(id); },
-            directory_.path() / study::Entry::kLauncher / "checks" / allocation.name,
-            work_dirs_.are_guarded(), Gpus(runs, own_environment())});
-    }
-    QUORRA_CHECK(false);
-  }
-
   LauncherConfig make_config(const study::Study& study, const Allocation& allocation) {
     LauncherConfig config = {
         .runs = study.runs,

@@ -126,7 +126,7 @@ struct Field {
   bool has(estimator::Option option) const {
     using enum estimator::Option;
     return option == kNone || (option == kMoments && moments) ||
-           (option == kSensitivity && !inputs.empty());
+           (option == kSensitivity && !inputs.empty()) || (option == kKeptValues && keep_values);
   }
 };
 

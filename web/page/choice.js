@@ -7,6 +7,7 @@ export const statisticsOf = (study) => study.percentiles.map((percentile) => `p$
 
 const hasOption = (field, option) =>
   ({
+    kept: field.keep_values,
     moments: field.moments,
     sensitivity: field.sensitivity.length > 0,
     rates: field.periods.length > 0,

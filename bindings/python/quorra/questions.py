@@ -36,6 +36,8 @@ def ask(
     window: Sequence[float] = (),
     sampling_error: bool = False,
     each_run: bool = False,
+    which_run: bool = False,
+    nearest: str = "",
 ) -> xarray.Dataset:
     """Works out new maps, totals or figures for features, from the runs' kept values.
 
@@ -49,9 +51,10 @@ def ask(
     """
     from quorra._stopped import exported  # solvers import this package too
 
-    if not (where or expressions or totals or gauges or at):
+    if not (where or expressions or totals or gauges or at or which_run or nearest):
         raise BadInput(
-            "ask() needs where, expressions, totals, gauges or at.\n  Or use quorra.open."
+            "ask() needs where, expressions, totals, gauges, at, which_run or nearest.\n"
+            "  Or use quorra.open."
         )
     with tempfile.TemporaryDirectory(prefix="quorra-question-") as folder:
         files = {name: _saved(one, Path(folder, f"{name}.npy")) for name, one in data.items()}
@@ -64,6 +67,7 @@ def ask(
             "at": os.fspath(at),
             "layer": layer,
             "id": id,
+            "nearest": nearest,
             "add-up": add_up,
             "field": fields,
             "percentile": percentiles,
@@ -73,8 +77,11 @@ def ask(
         }
         words = [f"--{key}={one}" for key, all in options.items() for one in np.ravel(all).tolist()]
         words += ["--sampling-error"] * sampling_error + ["--each-run"] * each_run
+        words += ["--which-run"] * which_run
         words = [word for word in words if word.partition("=")[1:] != ("=", "")]
         answer = exported(Path(study).absolute(), *words, refusal=BadInput)
+    if nearest:
+        answer.attrs["nearest_run"] = int(answer.nearest_run)
     if "feature" in answer:
         answer = answer.swap_dims(feature_cell="feature").drop_vars("feature_cell")
     return answer.squeeze("total_cell", drop=True) if "total_cell" in answer.dims else answer

@@ -64,8 +64,8 @@ nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use) {
                                                              : answer;
 }
 
-std::string objection_to(protocol::Model model, const nlohmann::json& answer,
-                         const std::set<std::string>& unsure) {
+std::string changes_since(protocol::Model model, const nlohmann::json& answer,
+                          const std::set<std::string>& unsure) {
   protocol::Model recorded = model_in(answer.at("parts"));
   const auto is_input = [](const auto& part) {
     return part.name.starts_with(protocol::kInputPart);
@@ -84,13 +84,18 @@ std::string objection_to(protocol::Model model, const nlohmann::json& answer,
   if (!covers_inputs(model)) std::erase_if(recorded, is_input);
   for (protocol::Model* one : {&recorded, &model})
     std::erase_if(*one, [&](const auto& part) { return unsure.contains(part.name); });
-  if (recorded == model) return "";
+  return recorded == model ? "" : changes_between(recorded, model);
+}
+
+std::string objection_to(const protocol::Model& model, const nlohmann::json& answer,
+                         const std::set<std::string>& unsure) {
+  const std::string changes = changes_since(model, answer, unsure);
+  if (changes.empty()) return "";
   return fmt::format(
       "{}, after runs {}, so the maps would mix two models.\n  Undo the change, or use another "
       "--dir "
       "for a new study. If the change cannot alter any result, give `quorra run` --same-model",
-      changes_between(recorded, model),
-      answer.at("runs") == 0 ? "were started that may yet count" : "had counted");
+      changes, answer.at("runs") == 0 ? "were started that may yet count" : "had counted");
 }
 
 }  // namespace quorra::api

@@ -14,6 +14,7 @@
 #include "api/export/gauges.h"
 #include "api/export/hdf5.h"
 #include "api/export/questions/answer.h"
+#include "api/export/questions/run_survey.h"
 #include "api/service/basis.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -209,6 +210,10 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
                                                                   : ascending(options.percentiles),
                        .thresholds = ascending(study.estimator.thresholds, options.thresholds),
                        .only_step = options.step};
+  contents.names_runs =
+      options.question.which_run || std::ranges::any_of(options.maps, [](const std::string& map) {
+        return map.ends_with("_run");
+      });
   for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
     field.sampling_error |= options.sampling_error;
@@ -230,7 +235,8 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   if (format.flat)
     keep_fields_that_share_axes(contents, !options.fields.empty() || !options.maps.empty());
   contents.meshes.resize(study.places.size());
-  for (uint32_t place = 0; place < study.places.size() && format.has_maps(); ++place) {
+  for (uint32_t place = 0;
+       place < study.places.size() && format.has_maps() && !options.only_nearest; ++place) {
     if (format.flat ? place != contents.fields.front().place : !contents.has_place(place)) continue;
     std::optional<study::Mesh>& mesh = contents.meshes[place];
     mesh = load_mesh(study, place, format.flat);
@@ -314,6 +320,13 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   snapshot.at("failed").get_to(contents.failed);
   answer ? answer->prepare(contents, part.study.weights, client, hurry)
          : fetch_weights(client, contents);
+  if (options.only_nearest) {
+    if (has_been_edited(client, published)) return std::nullopt;
+    return Exported{.epoch = contents.epoch,
+                    .runs = contents.manifest.size(),
+                    .warning = warning_about(contents),
+                    .nearest = contents.nearest};
+  }
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
   const bool is_deflated = format.create == create_netcdf && contents.has_footprints();
   make_room(arrays,
@@ -369,6 +382,10 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
     return options.with_errors ? fetch_errors(directory, contents, hurry)
                                : std::vector<MapErrors>();
   });
+  auto notable = std::async(std::launch::async, [&] {
+    return options.with_errors ? survey_runs(directory, contents, hurry)
+                               : std::vector<NotableRuns>();
+  });
   const Draft draft(arrays,
                     is_maps_file(arrays, directory) ? study::mode_within(directory.path()) : 0644);
   const auto file =
@@ -378,6 +395,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   if (format.has_maps() && !answer) fetch_maps(directory, contents, *file, options.progress, hurry);
   const nlohmann::json accuracy = judged.get();
   std::vector<MapErrors> errors = surveyed.get();
+  std::vector<NotableRuns> notable_runs = notable.get();
   if (!answer)
     contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   file->close();
@@ -413,7 +431,9 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                   contents.verdict,
                   contents.tolerance_verdict,
                   accuracy,
-                  std::move(errors)};
+                  std::move(errors),
+                  std::move(notable_runs),
+                  contents.nearest};
 } catch (const ApiError& error) {
   // The servers refuse to go on with weights that they no longer have.
   if (error.temporary() || !has_been_edited(client, published)) throw;

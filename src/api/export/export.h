@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "api/export/map_errors.h"
+#include "api/export/notable_runs.h"
 #include "api/export/questions/question.h"
 #include "study/directory/directory.h"
 
@@ -32,7 +33,8 @@ struct ExportOptions {
   bool sampling_error = false;  // for every field, and not only those that ask for it
   bool without_values = false;  // leaves out those of keep_values and of the gauges
   bool each_run = false;        // in a CSV file, in place of the percentiles
-  bool with_errors = false;     // fills Exported::errors, for a report
+  bool with_errors = false;     // fills Exported::errors and notable_runs, for a report
+  bool only_nearest = false;    // fills Exported::nearest, and writes no file
   Question question;
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
@@ -81,6 +83,8 @@ struct Exported {
   std::string tolerance_verdict;  // empty if no field has a tolerance
   nlohmann::json accuracy;        // from /v1/accuracy
   std::vector<MapErrors> errors;
+  std::vector<NotableRuns> notable_runs;
+  NearRuns nearest;  // to the question's map
 };
 
 // Throws UserError if the options suit no study. It is quick, and needs no servers.

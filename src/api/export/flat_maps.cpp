@@ -47,7 +47,8 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
       for (size_t i = 0, end = contents.count(field, variable); i < end; ++i) {
         const std::string name = flat_name(contents, field, variable, i);
         if (!is_chosen(contents, name)) continue;
-        Blending blending{variable.kind == estimator::Statistic::Kind::kMainInput};
+        Blending blending{variable.kind == estimator::Statistic::Kind::kMainInput ||
+                          about(variable.kind).needs == estimator::Option::kKeptValues};
         if (!variable.of_change && !about(variable.kind).unitless)
           blending.dry_mark = study::Absence(contents.layout, field).mark;
         maps.push_back({name, variable.long_name(field), field, variable, blending});

@@ -7,7 +7,8 @@
 
 namespace quorra::api {
 
-// Nothing lies between two inputs' indices, or between a number and dry, never or unknown.
+// Nothing lies between two inputs' indices or runs' ids, or between a number and dry, never or
+// unknown.
 struct Blending {
   bool of_indices = false;
   std::optional<double> dry_mark;

@@ -63,6 +63,10 @@ constexpr Variable kVariables[] = {
      "minimum of {} over the runs"},
     {"_max", estimator::Statistic::Kind::kMaximum, estimator::Plane::kEstimate,
      "maximum of {} over the runs"},
+    {"_min_run", estimator::Statistic::Kind::kRunOfMinimum, estimator::Plane::kEstimate,
+     "id of the run that has the minimum of {}"},
+    {"_max_run", estimator::Statistic::Kind::kRunOfMaximum, estimator::Plane::kEstimate,
+     "id of the run that has the maximum of {}"},
     {"_exceedance", estimator::Statistic::Kind::kExceedance, estimator::Plane::kEstimate,
      "share of the runs in which {} is above the threshold"},
     {"_exceedance_lower", estimator::Statistic::Kind::kExceedance, estimator::Plane::kLower,
@@ -197,6 +201,9 @@ struct Contents {
     std::vector<std::string> names;
     std::vector<double> on_mesh;
   } features;
+  NearRuns nearest;
+  // Whether kept fields have the maps _min_run and _max_run.
+  bool names_runs = false;
 
   // An answer leaves out the places that it is not about.
   bool has_place(uint32_t place) const {
@@ -206,6 +213,10 @@ struct Contents {
   // One for each map of this kind that a field has at each step.
   std::vector<double> arguments(const study::Field& field, estimator::Statistic::Kind kind) const {
     const estimator::Option needs = about(kind).needs;
+    if (needs == estimator::Option::kKeptValues) {  // `field` may have been told to write none
+      const auto whole = std::ranges::find(study.fields, field.name, &study::Field::name);
+      return std::vector<double>(names_runs && whole->keep_values);
+    }
     if (needs == estimator::Option::kRates ? !study.weights.give_rates_to(field.name)
                                            : !field.has(needs))
       return {};

@@ -149,6 +149,17 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
   put_runs("", "run id", "run", contents.runs.ids(), contents.parameters);
   fill(define("run_order", NC_INT64, {"run"}, "place of each run in the order of counting"),
        contents.manifest.size(), [&](size_t row) { return contents.runs.places()[row]; });
+  if (const auto& [units, near] = contents.nearest; !near.empty()) {
+    std::vector<double> by_row(contents.manifest.size(), NAN);
+    const std::vector<RunId>& ids = contents.runs.ids();
+    for (const auto& [run, distance] : near)
+      by_row[std::ranges::lower_bound(ids, run) - ids.begin()] = distance;
+    fill(define(
+             "run_distance", NC_DOUBLE, {"run"},
+             "root mean square of each run's difference from " + contents.options.question.nearest,
+             units),
+         by_row.size(), [&](size_t row) { return by_row[row]; });
+  }
   put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
            contents.failed, contents.failed_parameters);
   if (contents.scenarios().count() > 1) put_scenarios(contents);

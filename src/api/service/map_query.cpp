@@ -58,6 +58,8 @@ class MapQuery final : public Query {
     if (!scenario_.compares()) return;
     if (needs(estimator::Option::kSensitivity))
       throw http::Error(400, "a change has no sensitivity. Leave out `compare_with`.");
+    if (needs(estimator::Option::kKeptValues))
+      throw http::Error(400, "a change has no min_run or max_run. Leave out `compare_with`.");
     scenario_.require_pairs(study_info.latest()->design);
   }
 
@@ -100,6 +102,9 @@ class MapQuery final : public Query {
     const bool has_histograms = weights && layout_.fields[field_].error && !weights->set &&
                                 snapshot.weights->withdrawn.empty() && !scenario_.compares();
     if (weights && !has_histograms) weighting_ = weights->weighting();
+    // Only the reader of weighted maps knows which run has which value.
+    if (!weighting_ && needs(estimator::Option::kKeptValues))
+      weighting_ = weigh(*snapshot.weights, {}, snapshot.manifest, scenario_).weighting();
     if (weights && weights->set && std::ranges::any_of(selection_.planes, estimator::is_confidence))
       header_["confidence_warning"] = study::kConfidenceWarning;
     layers_ =

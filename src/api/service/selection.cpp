@@ -25,7 +25,9 @@ estimator::Statistic parse_statistic(std::string_view name, const study::Field& 
           400, fmt::format("{} has no {}. That needs `{}` in its table of the study file, from the "
                            "study's start.",
                            field.name, name,
-                           known.needs == estimator::Option::kMoments ? "moments" : "sensitivity"));
+                           known.needs == estimator::Option::kMoments      ? "moments"
+                           : known.needs == estimator::Option::kKeptValues ? "keep_values"
+                                                                           : "sensitivity"));
     }
     if (!known.argument) return {kind};
     const std::string_view text = name.substr(known.name.size());

@@ -4,6 +4,7 @@
 
 #include "cli/operate/how_far_off.h"
 #include "cli/operate/pilot.h"
+#include "cli/operate/which_runs.h"
 #include "cli/report/summary.h"
 #include "cli/report/table.h"
 #include "launcher/ending.h"
@@ -92,7 +93,8 @@ std::string write_report(api::ApiClient& api, const study::StudyDirectory& direc
           ? ""
           : paragraph(verdict.statement) + paragraph(kept ? verdict.text : "") +
                 paragraph(unchecked_meshes(counts)) + readable_accuracy(exported.accuracy);
-  const std::string errors = how_far_off(exported.errors) + warnings_of_samples(api, directory);
+  const std::string errors = how_far_off(exported.errors) + which_runs(exported.notable_runs) +
+                             warnings_of_samples(api, directory);
   const auto report = [&](size_t most_failures) {
     return fmt::format(
         "{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n\n{}{}{}{}{}{}",

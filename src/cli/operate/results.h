@@ -12,6 +12,9 @@ bool results_are_current(const study::StudyDirectory& directory);
 // The study by the newest definition that can be had here, without starting its servers.
 study::Study newest_study(const study::StudyDirectory& directory);
 
+// Likewise, its number of runs, which `quorra extend` may have raised.
+uint32_t newest_run_count(const study::StudyDirectory& directory);
+
 struct Results {
   api::Exported maps;
   std::string report;  // for printing; empty if none was written

@@ -79,6 +79,15 @@ void check_noted_model(const std::filesystem::path& study_dir, const protocol::M
   // There is no sound note.
 }
 
+std::optional<std::string> changes_since_note(const std::filesystem::path& study_dir,
+                                              const protocol::Model& model,
+                                              const std::set<std::string>& unsure) try {
+  const auto parts = nlohmann::json::parse(try_read_file(note_in(study_dir)).value_or(""));
+  return api::changes_since(model, {{"parts", parts}}, unsure);
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
 void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names) {
   if (names.empty()) return remove_file(unnamed_in(study_dir));
   replace_hint(unnamed_in(study_dir), between_slashes(names));

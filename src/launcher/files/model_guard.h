@@ -23,6 +23,11 @@ void note_model(const std::filesystem::path& study_dir, const nlohmann::json& an
 void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model,
                        const std::set<std::string>& unsure);
 
+// How the model differs from that note; empty if it does not, and nothing if there is no note.
+std::optional<std::string> changes_since_note(const std::filesystem::path& study_dir,
+                                              const protocol::Model& model,
+                                              const std::set<std::string>& unsure);
+
 // The user is being asked to list these in runs.links. No run that has counted used them.
 void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names);
 // Those of the names that are unnamed `now` which were there before any run had counted.

@@ -66,7 +66,7 @@ void fill_from_codes(const study::Layout& layout, const wire::Read& read, KeptSc
                      std::span<const RunId> manifest, const AskedMaps& maps) {
   const std::vector<Statistic>& statistics = maps.question.statistics;
   const binned::Spec spec = study::binned_spec(layout, layout.fields[read.field]);
-  const WeightedReader<Real> weights(maps.question, read.weighting.value(), manifest.size(),
+  const WeightedReader<Real> weights(maps.question, read.weighting.value(), manifest,
                                      Real(scan.dry()),
                                      study::Absence(layout, layout.fields[read.field]).stored_mark);
   BoundedReader<Real> reader(weights, maps.question.planes);

@@ -127,7 +127,7 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
   using Series = estimator::WeightedSeries<Real>;
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
   estimator::WeightedReader<Real> reader(
-      maps.question, read.weighting.value(), manifest.size(), Real(scan.dry()),
+      maps.question, read.weighting.value(), manifest, Real(scan.dry()),
       study::Absence(layout, layout.fields[read.field]).stored_mark);
   reader.assign({});
   std::vector<std::pair<size_t, typename Series::Figures>>

@@ -8,6 +8,7 @@ import { EpochReader } from "./epoch_reader.js";
 import { fieldNamed, hasDryMark, nounOf, usualCutoff } from "./fields.js";
 import { Manifests } from "./manifests.js";
 import { QUANTITIES } from "./quantities.js";
+import { nameCommonestRuns } from "./run_names.js";
 import { describeWeights, runsChosen, runsIn } from "./weights.js";
 
 const SAMPLED_CELLS = 8192;
@@ -93,7 +94,7 @@ export class Frames {
     const { units } = field;
     const scale = {
       range: quantity.names ? this.#automatic.range : limited(this.#automatic.range, choice),
-      names: quantity.names?.(field),
+      names: quantity.ofRuns ? nameCommonestRuns(readings) : quantity.names?.(field),
       name: quantity.legend ?? field.name,
       palette: quantity.palette(field),
       units: quantity.units ?? units,
@@ -116,6 +117,7 @@ export class Frames {
     const about = {
       choice,
       field,
+      quantity,
       noun: nounOf(field, this.#study),
       units,
       plane,

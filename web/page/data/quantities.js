@@ -17,6 +17,7 @@
 //   remark    optionally, what to say beside a cell's value
 //   margin, unexplained  for sensitivity: which layers those are
 //   names     optionally, what its values stand for, in place of a colour bar
+//   ofRuns    whether its values are runs' ids, of which the commonest have such names
 //   title, palette; and legend and units, which are by default the field's
 //   range     the ends of its colour bar, given the least and the greatest of its values
 import { SHADES } from "../map/palettes.js";
@@ -142,6 +143,21 @@ const paired = (statisticOf, nameOf, beyondZero, isRise) => ({
     `${field.name}, ${nameOf(choice)} of its change from ${field.compare_with}`,
   palette: () => "balance",
   range: aboutZero,
+});
+
+const extremeRun = (statistic) => ({
+  label: `Run that set the ${statisticName(statistic)}`,
+  option: "kept",
+  needs: [],
+  ask: () => ({ statistics: `${statistic}_run,min,max` }),
+  inUnits: [1, 2],
+  countsRuns: true,
+  value: (i, [run]) => run[i],
+  ofRuns: true,
+  names: () => [],
+  title: ({ field }) => `${field}, the run that set its ${statisticName(statistic)}`,
+  palette: () => "names",
+  range: () => [0, SHADES],
 });
 
 export const QUANTITIES = {
@@ -310,6 +326,8 @@ export const QUANTITIES = {
     palette: () => "balance",
     range: aboutZero,
   },
+  maxRun: extremeRun("max"),
+  minRun: extremeRun("min"),
   mean: {
     ...moment("mean", "mean"),
     palette: (field) => (isDepth(field) ? "water" : "viridis"),

@@ -1,7 +1,6 @@
 // The map on the page: it shows a frame, and follows the pointer. Panning and zooming
 // move the pictures that it has at once; finer ones are asked for when the hand rests.
 import { hasDryMark } from "../data/fields.js";
-import { QUANTITIES } from "../data/quantities.js";
 import { byId, download, fileStem, sharpContext } from "../dom.js";
 import { digitsFor, figure, lowerBound, upperBound, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
@@ -136,9 +135,8 @@ export class MapView {
     const canvas = document.createElement("canvas");
     const context = sharpContext(canvas, ...this.#size, SAVED_DENSITY);
     drawFigure(context, this.#frame, this.#camera, this.#study);
-    const { choice, field, epoch } = this.#frame;
-    const { needs } = QUANTITIES[choice.quantity];
-    const parts = [choice.quantity, ...needs.map((need) => choice[need])];
+    const { choice, field, quantity, epoch } = this.#frame;
+    const parts = [choice.quantity, ...quantity.needs.map((need) => choice[need])];
     const shows = parts.slice(choice.quantity === "percentile" ? 1 : 0).join("-");
     const name = `${fileStem(this.#study, choice, field)}-${choice.field}-${shows}-step${choice.step}-epoch${epoch}.png`;
     canvas.toBlob((blob) => download(name, blob));
@@ -147,12 +145,13 @@ export class MapView {
 
 // What the readout says of a cell's value.
 function describe(reading, frame) {
-  const { scale, choice, field } = frame;
+  const { scale, field, quantity } = frame;
   const name = reading.kind !== "ordinary" && kindName(reading.kind, field);
   const meaning = scale.kinds[reading.kind]?.(frame);
   if (meaning) return `${name}\n${meaning}`;
   if (name && hasDryMark(field) && Number.isNaN(reading.value)) return name;
-  const quantity = QUANTITIES[choice.quantity];
+  if (quantity.ofRuns && !Number.isNaN(reading.value))
+    return `run ${reading.layers[0][reading.pixel]}`;
   const bound = quantity.option === "rates" && field.low_is_worse ? lowerBound : upperBound;
   const isNever = field.never && reading.layers.every((one) => one[reading.pixel] === Infinity);
   const isInUnits = !quantity.units && !quantity.legend;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "api/export/questions/nearest_run.h"
+
 namespace quorra::api {
 namespace {
 
@@ -91,6 +93,24 @@ void Answer::prepare(Contents& contents, study::Weights& weights, ApiClient& cli
     narrowed_.insert(layout().fields.at(field).name);
   if (asked_.condition) apply_condition(contents, weights);
   describe(contents);
+  if (!options_.question.nearest.empty()) find_nearest(contents);
+}
+
+void Answer::find_nearest(Contents& contents) {
+  Contents one_map = contents;
+  choose_map_to_compare(one_map, options_.question.nearest);
+  RunDistances distances(one_map);
+  write(one_map, distances);
+  done_ = 0;
+  auto& [units, runs] = contents.nearest;
+  units = one_map.fields.front().units;
+  for (size_t row = 0; const double distance : distances.result()) {
+    const RunId run = contents.runs.ids()[row++];
+    if (!std::isnan(distance)) runs.push_back({run, distance});
+  }
+  std::ranges::stable_sort(runs, {}, &NearRun::distance);
+  contents.question.emplace_back("nearest_to", options_.question.nearest);
+  contents.question.emplace_back("nearest_run", std::to_string(runs.front().run));
 }
 
 RunFigures Answer::total_of_each_run(const AskedField& asked, const std::string& name) {

@@ -31,6 +31,7 @@ class Answer {
 
   void apply_condition(Contents& contents, study::Weights& weights);
   RunFigures total_of_each_run(const AskedField& asked, const std::string& name);
+  void find_nearest(Contents& contents);
   void describe(Contents& contents) const;
   // Returns the sum over the features, as feature 0.
   Tally add_up(const AskedField& asked, uint32_t step, const TakeTally& take);

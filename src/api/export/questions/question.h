@@ -16,10 +16,13 @@ struct Question {
   std::filesystem::path at;
   std::string layer, id;  // of that file; empty: its only layer, and the usual column
   std::vector<std::string> add_up;
+  bool which_run = false;
+  std::string nearest;
 
   bool has_features() const { return !at.empty() || !gauges.empty(); }
   bool empty() const {
-    return where.empty() && expressions.empty() && totals.empty() && !has_features();
+    return where.empty() && expressions.empty() && totals.empty() && !has_features() &&
+           !which_run && nearest.empty();
   }
 };
 

@@ -106,7 +106,7 @@ class Sheet::Filler {
     const size_t runs = plan_.runs.chosen().size();
     for (const SummaryPlan::Part& part : plan_.parts) {
       const estimator::MapQuestion& question = part.layers.question;
-      const Weighted reader(question, part.weighting, runs, placed(usual_),
+      const Weighted reader(question, part.weighting, plan_.runs.chosen(), placed(usual_),
                             plan_.absence.stored_mark);
       std::vector<uint8_t> needs(runs);
       for (uint32_t run = 0; run < runs; ++run) needs[run] = reader.needs(run);

@@ -1,0 +1,145 @@
+"""`quorra replay` runs one run again by itself, and the study never hears of it."""
+
+import sys
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import quorra
+from support.cluster import Cluster, MakeCluster
+from support.given_values import csv, give_solver
+from support.viewer import Viewer
+
+SOLVER = """
+import pathlib, sys
+import numpy, quorra
+
+scale = float(pathlib.Path("case.txt").read_text()) * float(pathlib.Path("bed.txt").read_text())
+depth = numpy.arange(1000, dtype="f4") * numpy.float32(scale + float(sys.argv[1]))
+with quorra.attach(numpy.arange(1000), **{where!r}) as run:
+    for step in range(4):
+        run.send("depth", step, depth + step)
+numpy.save("depth.npy", depth)
+"""
+
+
+def small_study(make_cluster: MakeCluster, script: str, *command: str, **runs: Any) -> Cluster:
+    study = {
+        "parameters": {"inflow": {"distribution": "uniform", "min": 1, "max": 9}},
+        "fields": {"depth": {"keep_values": True}},
+        "runs": {"count": 2, "command": [*command], **runs},
+    }
+    cluster = make_cluster(study)
+    cluster.environment["OPENBLAS_NUM_THREADS"] = "1"
+    (cluster.home / "solver.py").write_text(script)
+    return cluster
+
+
+def templated_study(make_cluster: MakeCluster, **where: str) -> Cluster:
+    files = {"templates": ["case.txt"], "links": ["bed.txt"]}
+    script = SOLVER.format(where=where)
+    cluster = small_study(make_cluster, script, sys.executable, "solver.py", "{run}", **files)
+    (cluster.home / "case.txt").write_text("{inflow}")
+    (cluster.home / "bed.txt").write_text("2")
+    return cluster
+
+
+def files_in(folder: Path) -> dict[Path, int]:
+    return {file: file.stat().st_mtime_ns for file in folder.rglob("*") if file.is_file()}
+
+
+def test_a_replay_has_the_runs_own_files_and_parameters(
+    make_cluster: MakeCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    cluster, into = templated_study(make_cluster), tmp_path_factory.mktemp("replays")
+    cluster.run()
+    counted = quorra.open(cluster.dir).load()
+    before = files_in(cluster.home)
+    said = cluster.quorra("replay", "1", "--into", into / "one").stdout
+    assert "its run was complete" in said and "inflow=" in said
+    assert_array_equal(np.load(into / "one/depth.npy"), counted.depth_values.sel(run=1, step=0))
+    assert float((into / "one/case.txt").read_text()) == counted.parameter_inflow.sel(run=1)
+    assert files_in(cluster.home) == before
+
+    def refusal(run: str, folder: str) -> str:
+        result = cluster.quorra("replay", run, "--into", into / folder, check=False)
+        assert result.returncode == 2
+        return result.stderr
+
+    assert "is not an empty folder" in refusal("1", "one")
+    assert "has no run 2" in refusal("2", "two")
+    (cluster.home / "bed.txt").write_text("nan")
+    assert "bed.txt was changed" in refusal("0", "two") and not (into / "two").exists()
+    failed = cluster.quorra("replay", "0", "--into", into / "two", "--as-edited", check=False)
+    assert failed.returncode == 1 and "before its run was complete" in failed.stdout
+    assert "Values must be finite" in (into / "two/solver.log").read_text()
+
+
+def test_a_running_study_hears_nothing_even_from_a_solver_that_names_it(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = templated_study(make_cluster)
+    (cluster.home / "solver.py").write_text(SOLVER.format(where={"dir": str(cluster.dir)}))
+    cluster.up().quorra("replay", "0", "--into", cluster.home / "again")
+    assert (cluster.home / "again/depth.npy").exists()
+    assert [run["attempts"] for run in Viewer(cluster).json("/v1/runs")["runs"]] == [[], []]
+
+
+def test_a_solver_in_c_is_replayed(make_cluster: MakeCluster) -> None:
+    study = {"fields": {"depth": {"absolute_error": 0.01}}, "design": {"table": "runs.csv"}}
+    cluster = make_cluster(study | {"runs": {"count": 2}})
+    (cluster.home / "runs.csv").write_text(csv({"inflow": [1, 2]}))
+    give_solver(cluster, np.ones((2, 4, 1000)))
+    said = cluster.up().quorra("replay", "1", "--into", cluster.home / "again").stdout
+    assert "its run was complete" in said and cluster.status()["committed"] == 0
+
+
+CONTINUED = """
+import os, pathlib, sys
+import numpy, quorra
+from mpi4py import MPI
+
+comm = MPI.COMM_WORLD
+ids = numpy.arange(comm.rank, 1000, comm.size)
+with quorra.attach(ids, comm) as run:
+    first = run.resume() or 0
+    for step in first, first + 1:
+        run.send("depth", step, ids + step)
+    if first == 0:
+        run.save(2)
+        comm.barrier()
+        os._exit(75)
+pathlib.Path(f"resumed-at-{first}").touch()
+"""
+
+
+def test_a_run_of_several_ranks_and_jobs_is_replayed(make_cluster: MakeCluster) -> None:
+    mpirun = "mpirun", "-n", "2", "--oversubscribe", "--bind-to", "none"
+    command = *mpirun, sys.executable, "solver.py"
+    cluster = small_study(make_cluster, CONTINUED, *command, continue_codes=[75])
+    cluster.environment |= {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
+    cluster.up().down()
+    said = cluster.quorra("replay", "0", "--into", cluster.home / "again").stdout
+    assert "goes on in another job" in said and (cluster.home / "again/resumed-at-2").exists()
+
+
+WRITER = """
+import sys, h5py, numpy
+for step in range(4):
+    with h5py.File(f"out-{step}.h5", "w") as file:
+        file["H"] = numpy.full(1000, float(sys.argv[1]) + step, "f4")
+"""
+
+
+def test_a_feed_is_replayed_and_keeps_its_files(make_cluster: MakeCluster) -> None:
+    feed = "quorra", "feed", "--delete", "--field", "depth=out-*.h5:H", "--"
+    cluster = small_study(make_cluster, WRITER, *feed, sys.executable, "solver.py", "{inflow}")
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    cluster.run()
+    cluster.quorra("replay", "1", "--into", cluster.home / "again")
+    written = [h5py.File(cluster.home / f"again/out-{step}.h5")["H"][:] for step in range(4)]
+    assert_array_equal(written, quorra.open(cluster.dir).depth_values.sel(run=1))
