@@ -12,6 +12,7 @@ import hmac
 import http.client
 import itertools
 import json
+import math
 import os
 import random
 import re
@@ -237,6 +238,7 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
     machine.record("workload", options | {"study": study})
     # The machines take turns to fill the study. Later, each may start runs twice as often.
     turn = arguments.seconds * arguments.count / study["runs"]["concurrency"]
+    at_once = min(4, math.ceil(1 / max(turn, 0.1)))  # or the loop's own pause would set the pace
     owner, began = socket.gethostname(), time.time()
     next_start = began + turn * arguments.index / arguments.count
     jobs: list[Job] = []
@@ -253,7 +255,7 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
                 claims = [{key: a[key] for key in ("run", "attempt", "owner")} for a in ours]
                 request: Json = {"claims": claims}
             else:
-                request = {"count": 1, "owner": owner}
+                request = {"count": at_once, "owner": owner}
             answer = json.loads(machine.get("claims", 5, request))
             granted = [attempt for attempt in answer["granted"] if attempt["claim"] not in started]
             in_doubt = False
@@ -264,9 +266,8 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
             started.add(attempt["claim"])
             jobs.append(Job(machine, options, attempt))
         if granted:
-            next_start = time.time() + (
-                turn if time.time() < began + arguments.seconds else turn / 2
-            )
+            each = turn if time.time() < began + arguments.seconds else turn / 2
+            next_start = time.time() + each * len(granted)
             continue
         next_start = time.time() + random.uniform(0, min(turn / 4, arguments.count / 4))
         with contextlib.suppress(OSError):
