@@ -3,6 +3,8 @@
 import json
 import subprocess
 
+import pytest
+
 from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster, wait_until
 from system.test_work_dirs import study_of
 
@@ -69,16 +71,20 @@ def test_a_large_study_gathers_small_logs(make_cluster: MakeCluster) -> None:
     assert planned_inodes(cluster) == 0
 
 
+@pytest.mark.parametrize("neighbours", [0, 300])  # so many share one dead end
 def test_the_plan_counts_the_trees_of_running_attempts_and_a_pause_removes_them(
-    make_cluster: MakeCluster,
+    make_cluster: MakeCluster, neighbours: int
 ) -> None:
     lines = "(home / '../waits').touch()\n"
     lines += "while not (home / '../go').exists(): time.sleep(0.05)\nsend(run)"
     cluster = study_of(make_cluster, lines, count=10_001, concurrency=1)
+    for number in range(neighbours):
+        cluster.home.with_name(f"project-{number}").mkdir()
     cluster.start_run()
     wait_until((cluster.home / "../waits").exists, "a run to start")
     trees = cluster.dir / "launcher/trees"
-    listing = subprocess.check_output(["du", "-s", "--inodes", trees])
+    (tree,) = trees.glob("[0-9]*-1")  # a spare may be in the making beside it
+    listing = subprocess.check_output(["du", "-s", "--inodes", tree])
     of_one = int(listing.split()[0])
     assert of_one < planned_inodes(cluster, "running_inodes") < 4 * of_one
     cluster.quorra("pause")

@@ -27,10 +27,13 @@ uint64_t inodes_of_running_attempts(const study::Study& study) try {
   TreeMemory memory;
   TreePlan plan(std::filesystem::canonical(study.home), {}, templates.results(), memory);
   plan_inputs(study, templates, {{"home", study.home}}, ".", pasted, plan);
-  uint64_t of_one = kInodesBesideATree + plan.nodes().size();
-  // A folder outside the project has a second place behind the door.
-  for (const auto& [path, node] : plan.nodes())
-    of_one += !is_within(path, plan.home()) && plan.is_folder(path);
+  uint64_t of_one = kInodesBesideATree;
+  std::set<std::string> series;
+  for (const auto& [path, node] : plan.nodes()) {
+    if (node.is_one_of_a_series(path) && !series.insert(node.text).second) continue;
+    // A folder outside the project has a second place behind the door.
+    of_one += !is_within(path, plan.home()) && plan.is_folder(path) ? 2 : 1;
+  }
   // Runs that are finishing keep their trees while the next ones start.
   return of_one * std::min<uint64_t>(study.runs.count, 2 * uint64_t{study.runs.concurrency});
 } catch (const std::runtime_error&) {

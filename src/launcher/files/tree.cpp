@@ -169,7 +169,7 @@ class Maker {
     const std::string& stands_for = node.text;
     record(spot, path, Placed::Kind::kDeadEnd, {});
     with_dead_ends_[spot.parent_path()] = path.parent_path();
-    const bool is_alike = stands_for != path && !S_ISDIR(node.mode);
+    const bool is_alike = node.is_one_of_a_series(path);
     if (is_alike && series_.contains(stands_for)) {
       const auto& [first, its_dead_end] = series_.at(stands_for);
       aliases_.emplace_back(spot, its_dead_end);

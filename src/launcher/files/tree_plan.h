@@ -3,7 +3,7 @@
 // only names left out are runs' results, batch jobs' logs and Quorra's own entries.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <map>
@@ -71,6 +71,11 @@ class TreePlan {
     study::FileState state;
     std::string text;  // a link's target, or what a dead end stands for
     const Templates::File* filled_from = nullptr;
+
+    // The dead ends of a series have the same text, and are names of one link.
+    bool is_one_of_a_series(const std::string& path) const {
+      return fate == Fate::kDeadEnd && text != path && !S_ISDIR(mode);
+    }
   };
 
   TreePlan(std::filesystem::path home, const std::filesystem::path& study_dir, ResultLists& results,
