@@ -23,6 +23,7 @@ import quorra
 from audit.rig.disk import Disk, why_no_disks
 from audit.rig.network import why_no_namespaces
 from audit.rig.operator import accepts, assert_holds, starts, stopped_with
+from support.backups import copy_while_it_runs
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.launched import job_processes, manifest_of, release, script_solver, wait_until_holding
 from support.slurm import Slurm, free_ports
@@ -206,7 +207,7 @@ def test_commands_given_in_a_copy_do_not_reach_the_running_original(
 ) -> None:
     study, copy = make_cluster().up(), make_cluster()
     play(study, [0, 1])
-    subprocess.run(["cp", "-a", study.dir, copy.dir], check=True)
+    copy_while_it_runs("cp", "-a", study.dir, copy.dir)
     accepts(copy, "extend", 30)
     accepts(copy, "down")
     status = study.status()
@@ -219,7 +220,7 @@ def test_a_copy_of_a_running_study_started_elsewhere_takes_no_run_from_it(
 ) -> None:
     study, copy = make_cluster().up("--host", "127.0.0.2"), make_cluster()
     play(study, [0])
-    subprocess.run(["cp", "-a", study.dir, copy.dir], check=True)
+    copy_while_it_runs("cp", "-a", study.dir, copy.dir)
     play(study, [1])
     if not starts(copy, "--host", "127.0.0.3") and accepts(copy, "restore", "--force"):
         starts(copy, "--host", "127.0.0.3")
@@ -249,7 +250,7 @@ def test_a_copy_made_of_hard_links_does_not_change_the_original(
     play(study, [0])
     if while_it_is == "stopped":
         study.down()
-    subprocess.run(["cp", "-al", study.dir, copy.dir], check=True)
+    copy_while_it_runs("cp", "-al", study.dir, copy.dir)
     if starts(copy) or restores_and_starts(copy):
         play(copy, [1])
         copy.down()

@@ -11,6 +11,7 @@ from typing import Any
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
+from support.backups import copy_while_it_runs
 from support.cluster import Cluster, private_network, wait_until, within
 from support.given_values import served_manifest
 from support.mounts import Mount, fill
@@ -157,7 +158,7 @@ def test_a_mark_that_cannot_be_written_hides_no_loss(tmp_path: Path, mount: Moun
         study.wait_until_healthy()
         time.sleep(3)
         fill(study.dir, but=0)
-        subprocess.run(["cp", "-a", data, snapshot], check=True)
+        copy_while_it_runs("cp", "-a", data, snapshot)
         acknowledged = [0]
         with contextlib.suppress(subprocess.SubprocessError):  # waiting for room is fair
             for run in (1, 2, 3):

@@ -128,8 +128,10 @@ def test_a_moved_study_collects_results_into_its_own_folder(
     script_solver(old, "pathlib.Path(f'out/peak-{run}').write_text('1'); hold()")
     command = old.up().start_run()
     wait_until_holding(old, 2)
-    command.kill()
-    old.kill("launcher")
+    with old.paused("launcher"):  # or it would see that the command has died, and end the runs
+        command.kill()
+        command.wait()
+        old.kill("launcher")
     release(old)
     old.wait_for_committed(2)
     old.down()

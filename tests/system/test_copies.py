@@ -12,6 +12,7 @@ from typing import Iterator
 
 import pytest
 
+from support.backups import copy_while_it_runs
 from support.browser import Browser
 from support.cluster import (
     TIMEOUT_S,
@@ -92,7 +93,7 @@ def test_no_command_in_a_copy_reaches_its_running_original_and_once_restored_it_
 ):
     live, other = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
     play(live.up(), [0])
-    subprocess.run(["sh", "-c", COPIERS[how], "sh", live.dir, other.dir])  # files may vanish
+    copy_while_it_runs("sh", "-c", COPIERS[how], "sh", live.dir, other.dir)
     play(live, [1])
     pids, untouched = sorted(live.processes()), contents(other.dir)
 
@@ -162,7 +163,7 @@ def test_python_knows_a_copy_that_happens_to_get_its_originals_inode_numbers(mak
     live, other = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
     play(live.up(), [0])
     live.quorra("export")
-    subprocess.run(["sh", "-c", COPIERS["cp"], "sh", live.dir, other.dir])  # files may vanish
+    copy_while_it_runs("sh", "-c", COPIERS["cp"], "sh", live.dir, other.dir)
     play(live, [1])
     origin = other.dir / "origin"
     _, birth, _, file_system, _ = origin.read_text().split(maxsplit=4)
@@ -700,7 +701,7 @@ def test_the_example_launcher_claims_no_run_of_the_original_through_a_copy(
     make_cluster: MakeCluster, how: str
 ) -> None:
     study, backup = make_cluster({"runs": {"count": 1}}).up(), make_cluster()
-    copy(study.dir, backup.dir, how)
+    copy_while_it_runs("sh", "-c", COPIERS[how], "sh", study.dir, backup.dir)
     example = ROOT / "examples/own-launcher/launcher.py"
     launcher = [sys.executable, str(example), str(backup.dir), "false"]
     result = subprocess.run(launcher, capture_output=True, text=True, timeout=TIMEOUT_S)

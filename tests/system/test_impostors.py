@@ -4,7 +4,6 @@ import contextlib
 import filecmp
 import json
 import random
-import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +15,7 @@ import quorra
 from quorra import _manifests
 from quorra._api import Api
 
+from support.backups import copy_while_it_runs
 from support.cluster import TIMEOUT_S, ROOT, Cluster, MakeCluster, wait_until
 from support.strangers import Stranger, forging, other_authority, passing_on, silent
 from support.studies import check_file, check_live, check_maps, play, synthetic_study
@@ -151,7 +151,8 @@ def test_authority_left_by_another_study_is_replaced(
 
 def test_authority_in_a_backup_is_left_alone(study: Cluster, tmp_path: Path) -> None:
     with Cluster(tmp_path) as backup:
-        shutil.copytree(study.dir, backup.dir, ignore=shutil.ignore_patterns("nodes"))
+        script = 'mkdir "$2" && tar -C "$1" --exclude=nodes -c . | tar -C "$2" -x'
+        copy_while_it_runs("sh", "-c", script, "sh", study.dir, backup.dir)
         assert not backup.status()["serving"]
         assert filecmp.cmp(backup.dir / "authority.pem", study.dir / "authority.pem", shallow=False)
 

@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 import quorra
+from support.backups import copy_while_it_runs
 from support.cluster import Cluster, MakeCluster, private_network, wait_until
 from support.solvers import attempts_at
 
@@ -60,8 +61,8 @@ def test_a_relay_is_added_to_a_running_study_and_called_from_a_copy_of_its_direc
         log = cluster.dir / "logs" / f"supervisor-{host}.log"
         wait_until(lambda: "relay" in log.read_text(), "a complaint that the port is taken")
     wait_until((cluster.dir / listed).exists, "the list of relays")
-    far = tmp_path / "far"
-    shutil.copytree(cluster.dir / "coordinators", far / "coordinators")
+    (far := tmp_path / "far").mkdir()
+    copy_while_it_runs("cp", "-a", cluster.dir / "coordinators", far)
     for name in "secret", "identity", "definition":
         shutil.copy(cluster.dir / name, far)
     with quorra.attach(np.arange(CELLS), dir=far, run=0) as run:

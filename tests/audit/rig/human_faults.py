@@ -11,6 +11,7 @@ from audit.rig.host import with_etcd
 from audit.rig.operator import starts
 from audit.rig.rig import Rig
 from audit.rig.stranger import ports_of, stranger_does
+from support.backups import copy_while_it_runs
 from support.cluster import Cluster, wait_until
 from support.studies import play
 
@@ -79,7 +80,7 @@ def another_study_uses_the_data_dir(rig: Rig) -> Iterator[None]:
 def host_cloned(rig: Rig) -> Iterator[None]:
     """A new machine is given a copy of a running host's directory, in place of an invitation."""
     original, clone = rig.random.choice(rig.hosts), rig.new_host()
-    subprocess.run(["cp", "-a", original.dir, clone.dir], check=True)
+    copy_while_it_runs("cp", "-a", original.dir, clone.dir)
     clone.quorra("server", *clone.host_options, "--no-wait", check=False)
     yield
     for _ in range(10):
