@@ -78,6 +78,8 @@ def test_the_plan_counts_the_trees_of_running_attempts_and_a_pause_removes_them(
     lines = "(home / '../waits').touch()\n"
     lines += "while not (home / '../go').exists(): time.sleep(0.05)\nsend(run)"
     cluster = study_of(make_cluster, lines, count=10_001, concurrency=1)
+    for number in range(100):  # these outweigh what others put in /tmp before the plan is made
+        (cluster.home / f"case/input-{number}").touch()
     for number in range(neighbours):
         cluster.home.with_name(f"project-{number}").mkdir()
     cluster.start_run()
