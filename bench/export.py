@@ -3,10 +3,7 @@
 The two take turns. --file gives the format by its ending.
 """
 
-import os
-import resource
 import statistics
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,9 +11,8 @@ import numpy as np
 import xarray
 
 from harness import Figures, Study, Workload, note, run_benchmark
+from harness.waits import stopwatch
 from harness.workload import WrongAnswer
-
-_BLOCK_BYTES = 4 << 20
 
 
 @dataclass(frozen=True)
@@ -24,23 +20,6 @@ class Export(Workload):
     counted: int = 100
     turns: int = 3
     file: str = "export.nc"  # only NetCDF is read back
-
-
-def disk_seconds(file: Path, size: int) -> float:
-    block = os.urandom(_BLOCK_BYTES)
-    began = time.monotonic()
-    with open(file, "wb") as out:
-        for done in range(0, size, _BLOCK_BYTES):
-            out.write(block[: size - done])
-        out.flush()
-        os.fsync(out.fileno())
-    seconds = time.monotonic() - began
-    file.unlink()
-    return seconds
-
-
-def children_cpu_s() -> float:
-    return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
 
 
 def check_file(study: Study, file: Path) -> None:
@@ -66,12 +45,12 @@ def measure(workload: Export) -> Figures:
         for _ in range(workload.turns):
             for file in folder.iterdir():
                 file.unlink()
-            began, before = time.monotonic(), children_cpu_s()
-            study.cluster.quorra("export", folder / workload.file)
-            export_s.append(time.monotonic() - began)
-            cpu_s.append(children_cpu_s() - before)
+            command = study.cluster.command("export", folder / workload.file)
+            taken = stopwatch.call(*command, env=study.cluster.environment)
+            export_s.append(taken.s)
+            cpu_s.append(taken.cpu_s)
             size = sum(file.stat().st_size for file in folder.iterdir())
-            disk_s.append(disk_seconds(folder / "plain", size))
+            disk_s.append(stopwatch.disk_s(folder, size))
             note(f"{size} bytes: {export_s[-1]:.2f} s, and {disk_s[-1]:.2f} s for the disk")
         if workload.file.endswith(".nc"):
             check_file(study, folder / workload.file)
