@@ -95,6 +95,22 @@ def test_gdal_reads_a_grid_in_netcdf_as_a_grid(cluster: Cluster) -> None:
     check_raster(raster, 2, quorra.open(cluster.dir).depth[3, 1])
 
 
+@pytest.mark.parametrize("columns, rows", [(17_000, 9), (300, 500)])
+def test_a_grid_of_several_blocks_has_each_cell_in_its_place(
+    make_cluster: MakeCluster, columns: int, rows: int
+) -> None:
+    """The first grid's blocks begin and end within rows, and the second's at their ends."""
+    values = np.arange(4 * rows * columns, dtype="f4").reshape(4, rows, columns)
+    cluster = make_cluster({"cells": columns * rows, "mesh": {"shape": [columns, rows]}}).up()
+    with quorra.attach(np.arange(columns * rows), dir=cluster.dir, run=0) as run:
+        for step in range(4):
+            run.send("depth", step, values[step].ravel())
+    with xarray.open_dataset(export(cluster, "a.nc", "--gis")) as grid:
+        np.testing.assert_array_equal(grid.depth_p95, values)
+    first_bands = gdal.Open(export(cluster, "a.tif")).ReadAsArray(band_list=[1, 2, 3, 4])
+    np.testing.assert_array_equal(first_bands[:, ::-1], values)
+
+
 @pytest.mark.parametrize("code, units, as_wkt", [(4326, "degrees", False), (2056, "m", True)])
 def test_reference_system_may_be_geographic_or_text(
     make_cluster: MakeCluster, code: int, units: str, as_wkt: bool

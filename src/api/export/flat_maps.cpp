@@ -139,13 +139,19 @@ std::optional<Raster> Raster::of(const study::PlaceSpec& place) {
 void Raster::for_each_stretch(const Block& block, const std::function<void(Stretch)>& visit) const {
   for (size_t step = 0; step < block.steps; ++step) {
     for (size_t done = 0; done < block.cells;) {
-      const size_t cell = block.first_cell + done;
-      const size_t count = std::min(size[0] - cell % size[0], block.cells - done);
-      visit({block.first_step + step, cell / size[0], cell % size[0], count,
+      const size_t cell = block.first_cell + done, left = block.cells - done;
+      const size_t columns = std::min(size[0] - cell % size[0], left);
+      const size_t rows = columns == size[0] ? left / columns : 1;
+      visit({block.first_step + step, cell / size[0], rows, cell % size[0], columns,
              step * block.cells + done});
-      done += count;
+      done += rows * columns;
     }
   }
+}
+
+size_t Raster::cells_in_write() const {
+  if (size[0] > kCellsInWrite) return kCellsInWrite;
+  return std::min(size[1], (kCellsInWrite + size[0] - 1) / size[0]) * size[0];
 }
 
 std::string in_quotes(const std::string& text) {
@@ -166,12 +172,6 @@ std::vector<double> as_doubles(const study::Field& field, const std::byte* value
 
 void hide_never(const study::Field& field, std::span<double> numbers) {
   if (field.never) std::ranges::replace(numbers, double{INFINITY}, double{NAN});
-}
-
-std::vector<double> values_for_gis(const Block& block, const std::byte* values) {
-  std::vector<double> numbers = as_doubles(block.field, values, block.steps * block.cells);
-  hide_never(block.field, numbers);
-  return numbers;
 }
 
 }  // namespace quorra::api

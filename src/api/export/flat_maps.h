@@ -57,17 +57,22 @@ Facts facts_with_runs(const Contents& contents);
 // For a GIS. Throws UserError if the study was stored with one that cannot place its mesh.
 std::optional<study::ReferenceSystem> system_of(const study::PlaceSpec& place);
 
+// So many cells of a map are worth a write of their own. For fewer, HDF5 reads and rewrites 64 KiB.
+inline constexpr size_t kCellsInWrite = 16 << 10;
+
 // A grid of two axes, as pixels, in its reference system's unit. A node is at its pixel's middle.
 struct Raster {
   // Nothing for any other place.
   static std::optional<Raster> of(const study::PlaceSpec& place);
 
-  // Calls `visit` with each part of the block that lies in one row at one step.
+  // Calls `visit` with each part of the block, at one step, that is whole rows or lies in one row.
   struct Stretch {
-    size_t step, row, column, count;
+    size_t step, row, rows, column, columns;
     size_t offset;  // in the block's values
   };
   void for_each_stretch(const Block& block, const std::function<void(Stretch)>& visit) const;
+  // For MapFile::chunk_cells(): whole rows, unless they are very long.
+  size_t cells_in_write() const;
 
   std::array<size_t, 2> size;    // x first
   std::array<double, 2> corner;  // the lowest
@@ -80,7 +85,5 @@ std::string in_quotes(const std::string& text);
 std::vector<double> as_doubles(const study::Field& field, const std::byte* values, size_t count);
 // Puts NaN for never. A bound with no limit stays infinite, or the worst case would look dry.
 void hide_never(const study::Field& field, std::span<double> numbers);
-// The block's values, after both.
-std::vector<double> values_for_gis(const Block& block, const std::byte* values);
 
 }  // namespace quorra::api

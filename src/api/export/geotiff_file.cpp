@@ -183,12 +183,24 @@ class GeotiffFile final : public MapFile {
   void write(const Block& block, const Variable& variable, size_t index,
              const std::byte* values) override {
     const size_t band = first_bands_.at(flat_name(contents_, block.field, variable, index));
-    const std::vector<double> doubles = values_for_gis(block, values);
+    const size_t bytes = estimator::value_bytes(block.field.precision);
+    Bytes flipped;
     raster_.for_each_stretch(block, [&](Raster::Stretch part) {
-      put(band + part.step, raster_.size[1] - 1 - part.row, part.column,
-          std::span(doubles).subspan(part.offset, part.count));
+      flipped.clear();
+      for (size_t row = part.rows; row-- > 0;) {
+        const std::byte* const first = values + (part.offset + row * part.columns) * bytes;
+        flipped.insert(flipped.end(), first, first + part.columns * bytes);
+      }
+      const size_t top = raster_.size[1] - part.row - part.rows;
+      if (bytes == value_bytes_ && !block.field.never)
+        return write_at(file_, offset_of(band + part.step, top) + part.column * bytes, flipped);
+      std::vector<double> doubles = as_doubles(block.field, flipped.data(), flipped.size() / bytes);
+      hide_never(block.field, doubles);
+      put(band + part.step, top, part.column, doubles);
     });
   }
+
+  size_t chunk_cells(size_t) const override { return raster_.cells_in_write(); }
 
   // Rows count from the top.
   void put(size_t band, size_t row, size_t column, std::span<const double> doubles) {

@@ -81,31 +81,44 @@ class GisFile final : public NetcdfWriter {
     }
   }
 
+  size_t chunk_cells(size_t all_cells) const override {
+    return raster_ ? raster_->cells_in_write() : std::min(all_cells, kCellsInWrite);
+  }
+
   void write(const Block& block, const Variable& variable, size_t index,
              const std::byte* values) override {
     const int map = maps_.at(flat_name(contents_, block.field, variable, index));
-    const std::vector<double> numbers = values_for_gis(block, values);
-    const size_t untimed = block.field.steps == 1;
+    if (!block.field.never) return put_block(map, block, values);
+    std::vector<double> numbers = as_doubles(block.field, values, block.steps * block.cells);
+    hide_never(block.field, numbers);
+    if (type_of(block.field) == NC_DOUBLE) return put_block(map, block, numbers.data());
     // NetCDF would refuse to narrow an infinity.
-    const bool narrow = type_of(block.field) == NC_FLOAT;
-    const std::vector<float> floats(numbers.begin(), narrow ? numbers.end() : numbers.begin());
-    const auto put = [&](const size_t* start, const size_t* count, size_t offset) {
-      const void* from = narrow ? static_cast<const void*>(&floats[offset]) : &numbers[offset];
-      check(nc_put_vara(id(), map, start + untimed, count + untimed, from));
-    };
-    if (!raster_) {
-      const size_t start[] = {block.first_step, block.first_cell};
-      const size_t count[] = {block.steps, block.cells};
-      return put(start, count, 0);
-    }
-    raster_->for_each_stretch(block, [&](Raster::Stretch part) {
-      const size_t start[] = {part.step, in_file(1, part.row), part.column};
-      const size_t count[] = {1, 1, part.count};
-      put(start, count, part.offset);
-    });
+    put_block(map, block, std::vector<float>(numbers.begin(), numbers.end()).data());
   }
 
  private:
+  // `values` have the map's type. A call of NetCDF's costs as much as writing 10 kB does.
+  void put_block(int map, const Block& block, const void* values) {
+    const auto put = [&](std::array<size_t, 3> start, std::array<size_t, 3> count, size_t offset) {
+      const size_t untimed = block.field.steps == 1;
+      const size_t skipped = offset * estimator::value_bytes(block.field.precision);
+      check(nc_put_vara(id(), map, &start[untimed], &count[untimed],
+                        static_cast<const std::byte*>(values) + skipped));
+    };
+    if (!raster_) return put({block.first_step, block.first_cell}, {block.steps, block.cells}, 0);
+    const size_t width = raster_->size[0];
+    if (width > 1 && block.first_cell % width == 0 && block.cells % width == 0) {
+      return put({block.first_step, block.first_cell / width, 0},
+                 {block.steps, block.cells / width, width}, 0);
+    }
+    raster_->for_each_stretch(block, [&](Raster::Stretch part) {
+      for (size_t i = 0; i < part.rows; ++i) {
+        put({part.step, in_file(1, part.row + i), part.column}, {1, 1, part.columns},
+            part.offset + i * part.columns);
+      }
+    });
+  }
+
   // GDAL ignores the coordinates of a single column, and takes its first row for the northmost.
   size_t in_file(size_t axis, size_t index) const {
     return axis == 1 && raster_->size[0] == 1 ? raster_->size[1] - 1 - index : index;
