@@ -873,3 +873,26 @@ def test_a_binary_array_with_more_values_than_its_mesh_is_refused(
     Path("out.vti").write_bytes(Path("out.vti").read_bytes().replace(b"0 5 0 4", b"0 4 0 4"))
     with pytest.raises(BadInput, match="has 20 numbers, where 16 belong"):
         read("out.vti", cells=16)
+
+
+@pytest.mark.parametrize("kinds", [[5, 8, 9, 10, 11, 12], [9, 14, 13], [9, 7]])
+def test_the_centres_of_a_large_mixed_mesh_are_vtks_own(kinds: list[int]) -> None:
+    """A pyramid's and a polygon's are not the mean of their corners."""
+    from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
+    from vtkmodules.vtkCommonCore import vtkPoints
+    from vtkmodules.vtkCommonDataModel import vtkUnstructuredGrid
+    from vtkmodules.vtkFiltersCore import vtkCellCenters
+
+    corners = {5: 3, 7: 5, 8: 4, 9: 4, 10: 4, 11: 8, 12: 8, 13: 6, 14: 5}
+    box = np.indices((2, 2, 2)).reshape(3, 8).T[:, ::-1]
+    boxes = np.random.default_rng(0).uniform(1, 9, (20_000, 2, 1, 3))
+    mesh, points, finder = vtkUnstructuredGrid(), vtkPoints(), vtkCellCenters()
+    points.SetData(numpy_to_vtk((boxes[:, 0] + box * boxes[:, 1]).reshape(-1, 3), deep=True))
+    mesh.SetPoints(points)
+    for cell in range(len(boxes)):
+        count = corners[kind := kinds[cell % len(kinds)]]
+        mesh.InsertNextCell(kind, count, range(8 * cell, 8 * cell + count))
+    finder.SetInputData(mesh)
+    finder.Update()
+    expected = vtk_to_numpy(finder.GetOutput().GetPoints().GetData())
+    np.testing.assert_allclose(vtk_files._centres(mesh, vtk_files._CELLS), expected, rtol=1e-14)

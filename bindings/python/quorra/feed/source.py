@@ -287,14 +287,15 @@ class Source:
         if self._wanted[0].any_mesh or step.centres is self._checked:
             return
         self._checked, centres = step.centres, step.centres()
-        if centres is not None:
+        if centres is not None and centres is not self._last_mesh[0]:
             self._check_order(output, step, centres)
         if not self._may_move:
             self._check_is_still(output, step.landmarks() | {"the cells' centres": centres})
 
     def _check_is_still(self, output: Output, places: dict[str, Any]) -> None:
         for name, now in (one for one in places.items() if one[1] is not None):
-            if distance := distance_moved(self._first_places.setdefault(name, now), now):
+            first = self._first_places.setdefault(name, now)
+            if distance := first is not now and distance_moved(first, now):
                 raise BadInput(
                     f"the mesh moves: in {output.path}, {name} changed by up to {distance:.3g} "
                     f"since the first step of '{self.field}'.\n  The maps would show each value "

@@ -24,9 +24,15 @@ PIECED_SUFFIXES = (".pvtu", ".pvtp", ".pvti", ".pvtr", ".pvts")
 SUFFIXES = (".vtk", ".vtu", ".vtp", ".vti", ".vtr", ".vts", *PIECED_SUFFIXES)
 _POINTS, _CELLS = 0, 1  # VTK's numbers
 _POLYHEDRON = 42
+_CELLS_AT_ONCE = 1 << 14
 _DUPLICATE = 1  # this and the next are bits of vtkGhostType
 _HIDDEN = {_POINTS: 2, _CELLS: 32}
 _SEVERAL_TIMES = re.compile(rb"""TimeValues\s*=\s*["']\s*[^\s"']+\s+[^\s"']""")
+_KIND = re.compile(rb'(?:<\?xml[^>]*>)?\s*<VTKFile type="(UnstructuredGrid|PolyData|ImageData)"')
+# By type, the corners of the cells whose centre is their mean: triangles, pixels, quadrangles,
+# tetrahedra, voxels and hexahedra.
+_CORNERS = np.full(256, -1, "i1")
+_CORNERS[[5, 8, 9, 10, 11, 12]] = 3, 4, 4, 4, 8, 8
 
 _last_centres: dict[int, tuple[list[Any], Any]] = {}  # by place, after the geometry that gave them
 
@@ -60,14 +66,19 @@ def _check_whole(path: Path) -> None:
 
 def _reader_for(path: Path) -> Any:
     if path.suffix.lower() != ".vtk":
-        from vtkmodules.vtkIOXML import vtkXMLGenericDataObjectReader
+        from vtkmodules import vtkIOXML
 
-        return vtkXMLGenericDataObjectReader()
+        with path.open("rb") as file:
+            kind = _KIND.match(file.read(512))
+        # The generic reader parses the file twice.
+        return getattr(
+            vtkIOXML, f"vtkXML{kind[1].decode() if kind else 'GenericDataObject'}Reader"
+        )()
     from vtkmodules.vtkIOLegacy import vtkDataSetReader
 
     reader = vtkDataSetReader()
-    for kind in ("Scalars", "Vectors", "Tensors", "Fields"):
-        getattr(reader, f"ReadAll{kind}On")()
+    for table in ("Scalars", "Vectors", "Tensors", "Fields"):
+        getattr(reader, f"ReadAll{table}On")()
     return reader
 
 
@@ -98,20 +109,37 @@ def _geometry(data: Any) -> list[Any]:
     return [] if _POLYHEDRON in types else [types, *map(vtk_to_numpy, arrays)]
 
 
+def _means_of_corners(types: Any, points: Any, offsets: Any, corners: Any) -> Any:
+    """The cells' centres, far sooner than VTK finds them, or None if it must."""
+    counts = np.diff(offsets)
+    if not np.array_equal(counts, _CORNERS[types]):
+        return None
+    centres = np.empty((len(types), 3))
+    for first in range(0, len(types), _CELLS_AT_ONCE):
+        some = slice(first, first + _CELLS_AT_ONCE)
+        ends = offsets[first : some.stop + 1]
+        places = points.take(corners[ends[0] : ends[-1]], axis=0)
+        centres[some] = np.add.reduceat(places, ends[:-1] - ends[0], dtype=float)
+    return np.divide(centres, counts[:, None], out=centres)
+
+
 def _centres(data: Any, place: int) -> Any:
     """They take longer than the reading, so those of a mesh that stands still are made once."""
     from vtkmodules.util.numpy_support import vtk_to_numpy
-    from vtkmodules.vtkFiltersCore import vtkAppendFilter, vtkCellCenters
 
     geometry, (last_geometry, centres) = _geometry(data), _last_centres.get(place, ([], None))
     if geometry and last_geometry and all(map(np.array_equal, geometry, last_geometry)):
         return centres
-    points = vtkCellCenters() if place == _CELLS else vtkAppendFilter()
-    points.SetInputData(_bare(data))
-    points.Update()
-    centres = np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
+    centres = _means_of_corners(*geometry) if geometry and place == _CELLS else None
+    if centres is None:
+        from vtkmodules.vtkFiltersCore import vtkAppendFilter, vtkCellCenters
+
+        points = vtkCellCenters() if place == _CELLS else vtkAppendFilter()
+        points.SetInputData(_bare(data))
+        points.Update()
+        centres = np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
     centres.flags.writeable = False
-    _last_centres[place] = [one.copy() for one in geometry], centres
+    _last_centres[place] = geometry, centres
     return centres
 
 
@@ -224,7 +252,10 @@ class Vtk(Output):
     def _readable(self, file: Path) -> Path:
         """The file itself, or a copy whose numbers are spelt as VTK needs them."""
         _check_whole(file)
-        text, rest = vtk_xml.text_of(file)
+        with file.open("rb") as stream:
+            return self._checked(file, *vtk_xml.text_of(stream, file.suffix.lower() == ".vtk"))
+
+    def _checked(self, file: Path, text: bytes, rest: vtk_xml.Rest) -> Path:
         if _SEVERAL_TIMES.search(text):
             raise BadInput(
                 f"{file} holds several times, and only its first could be read.\n  Let the solver "
@@ -235,7 +266,7 @@ class Vtk(Output):
         for array in self._arrays[file]:
             if fault := array.fatal_fault():
                 raise _misread(file, array, fault)
-        return file if plain == text else self._copy(file, plain + rest)
+        return file if plain == text else self._copy(file, plain + rest.whole())
 
     def _mended_index(self) -> tuple[Path, list[tuple[Path, str]]]:
         """The parallel file, or a copy that VTK can follow; and each piece, with its extent."""
@@ -291,7 +322,7 @@ class Vtk(Output):
             is_placed = self.ids or (wanted.grid and hasattr(self._data, "GetExtent"))
             is_partial = wanted.may_be_partial and is_placed and len(values) < wanted.cells
             if (is_partial or len(values) == wanted.cells) and values.ndim == 1 + wanted.vector:
-                step = Step(values, lambda: self._centres(place)[rows], When(self._time()))
+                step = Step(values, lambda: self._centres_of(place, rows), When(self._time()))
                 ids = self._ids_of_footprint(place, wanted) if is_partial else None
                 return iter([step._replace(corners=self._corners, ids=ids)])
         if shape:
@@ -299,6 +330,10 @@ class Vtk(Output):
         tables = map(self._data.GetAttributes, (_CELLS, _POINTS))
         names = (one.GetArrayName(i) for one in tables for i in range(one.GetNumberOfArrays()))
         raise self.lacks(wanted, names)
+
+    def _centres_of(self, place: int, rows: Any) -> Any:
+        """For a whole mesh that stands still, it is the same object at every step."""
+        return self._centres(place) if isinstance(rows, slice) else self._centres(place)[rows]
 
     def _ids_of_footprint(self, place: int, wanted: Wanted) -> Any:
         """None for a window. Raises BadInput if some of a parallel run's cells may be lost."""

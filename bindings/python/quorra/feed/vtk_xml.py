@@ -7,17 +7,18 @@ rest without a word. They copy a piece's bytes as whatever type the parallel fil
 from __future__ import annotations
 
 import base64
+import functools
 import html
 import math
+import os
 import re
-from pathlib import Path
-from typing import Iterator, NamedTuple
+from typing import BinaryIO, Iterator, NamedTuple
 from xml.etree import ElementTree
 
 import numpy as np
 
 GHOSTS = "vtkGhostType"
-_USUAL_TEXT_BYTES = 1 << 16
+_USUAL_TEXT_BYTES = 1 << 13
 # Fortran writes 1e-100 as 1.0-100, and may write D for E.
 _FORTRAN_EXPONENT = re.compile(rb"(\.\d+)(?:[dD]|(?=[-+][1-3]\d\d[-\s<]))(?=[-+]?\d+[-\s<])")
 # Only as a word of its own, or joined to the number before by its sign: a name may end in Inf.
@@ -44,7 +45,7 @@ class Array(NamedTuple):
     kind: tuple[str, str]  # its type, and its number of components
     rows: int  # if that is known
     text: str | None
-    stored: int = 0  # its number of values, if it is not text and its header says
+    stored: int = 0  # its number of values, if they are binary data whose header says
 
     def fatal_fault(self) -> str:
         """One that VTK may not survive, such as the stars where Fortran had no room."""
@@ -71,18 +72,40 @@ class Array(NamedTuple):
         return f"has {found} numbers, where {self.rows * int(self.kind[1])} belong"
 
 
-def text_of(path: Path) -> tuple[bytes, bytes]:
-    """The part of the file that is text, and the rest. A binary legacy file gives neither."""
-    with path.open("rb") as file:
-        if path.suffix.lower() == ".vtk":
-            head = [file.readline(4096) for _ in range(3)]
-            is_text = head[-1].upper().startswith(b"ASCII")
-            return b"".join([*head, file.read()]) if is_text else b"", b""
-        text = file.read(_USUAL_TEXT_BYTES)  # so that the rest, which is large, is not copied
-        if b"<AppendedData" not in text:
-            text += file.read()
-        file.seek(len(text := text.partition(b"<AppendedData")[0]))
-        return text, file.read()
+class Rest:
+    """What follows an open file's text. It is large, so only what is asked for is read."""
+
+    def __init__(self, file: BinaryIO, start: int) -> None:
+        self._file, self._start = file, start
+
+    def whole(self) -> bytes:
+        self._file.seek(self._start)
+        return self._file.read()
+
+    def head_at(self, offset: int) -> tuple[bytes, bool]:
+        """The first bytes of an appended array, and whether they are raw. Raises ValueError."""
+        if not 0 <= offset < 1 << 62:
+            raise ValueError
+        return os.pread(self._file.fileno(), 32, self._data[0] + offset), self._data[1]
+
+    @functools.cached_property
+    def _data(self) -> tuple[int, bool]:
+        tag = os.pread(self._file.fileno(), _USUAL_TEXT_BYTES, self._start)
+        end = tag.index(b"_", tag.index(b">")) + 1
+        return self._start + end, b"base64" not in tag[:end]
+
+
+def text_of(file: BinaryIO, is_legacy: bool) -> tuple[bytes, Rest]:
+    """The part of the file that is text, and the rest. A binary legacy file has no text."""
+    if is_legacy:
+        head = [file.readline(4096) for _ in range(3)]
+        text = b"".join([*head, file.read()]) if head[-1].upper().startswith(b"ASCII") else b""
+    else:
+        text = file.read(_USUAL_TEXT_BYTES)
+        while b"<AppendedData" not in text and (more := file.read(8 * len(text))):
+            text += more
+        text = text.partition(b"<AppendedData")[0]
+    return text, Rest(file, len(text))
 
 
 def with_plain_numbers(text: bytes) -> bytes:
@@ -113,16 +136,14 @@ def _sizes(piece: dict[str, str]) -> dict[str, int]:
     return {"CellData": cells, "PointData": points, "Points": points, "Coordinates": points}
 
 
-def _stored_values(file: dict[str, str], array: dict[str, str], words: str, rest: bytes) -> int:
+def _stored_values(file: dict[str, str], array: dict[str, str], words: str, rest: Rest) -> int:
     """By the header of a binary array, which counts its bytes, or its blocks and their sizes."""
     order = ">" if file.get("byte_order") == "BigEndian" else "<"
     count = np.dtype(f"{order}u{8 if file.get('header_type') == 'UInt64' else 4}")
     try:
         head, is_raw = words.lstrip()[:32].encode(), False
         if array.get("format") == "appended":
-            start = rest.index(b"_", rest.index(b">")) + 1
-            at = start + int(array["offset"])
-            head, is_raw = rest[at : at + 32], b"base64" not in rest[:start]
+            head, is_raw = rest.head_at(int(array["offset"]))
         size = count.itemsize * (3 if file.get("compressor") else 1)
         head = head if is_raw else base64.b64decode(head[: 4 * math.ceil(size / 3)])
         total, *blocks = np.frombuffer(head[:size], count).tolist()
@@ -133,13 +154,18 @@ def _stored_values(file: dict[str, str], array: dict[str, str], words: str, rest
         return 0  # VTK will say what is wrong
 
 
-def arrays_in(text: bytes, rest: bytes) -> Iterator[Array]:
+@functools.lru_cache(64)  # most of a file's tags are those of the step before
+def _attributes_in(text: str) -> dict[str, str]:
+    return {name: html.unescape(value) for name, _, value in _ATTRIBUTE.findall(text)}
+
+
+def arrays_in(text: bytes, rest: Rest) -> Iterator[Array]:
     """By their tags alone, since not all that VTK reads is well formed."""
     sizes: dict[str, int] = {}
     file: dict[str, str] = {}
     table, count = "", 0
     for tag, attributes, words in _TAG.findall(text.decode(errors="replace")):
-        known = {name: html.unescape(value) for name, _, value in _ATTRIBUTE.findall(attributes)}
+        known = _attributes_in(attributes)
         if tag == "VTKFile":
             file = known
         elif tag == "Piece":
@@ -150,7 +176,8 @@ def arrays_in(text: bytes, rest: bytes) -> Iterator[Array]:
             name = known.get("Name", "") if table.endswith("Data") or not table else str(count)
             kind, count = (known.get("type", ""), known.get("NumberOfComponents", "1")), count + 1
             is_text = known.get("format") == "ascii"
-            stored = 0 if is_text else _stored_values(file, known, words, rest)
+            is_counted = table.endswith("Data") and not is_text
+            stored = _stored_values(file, known, words, rest) if is_counted else 0
             yield Array(table, name, kind, sizes.get(table, 0), words if is_text else None, stored)
 
 
