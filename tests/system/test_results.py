@@ -151,6 +151,23 @@ def test_exports_and_large_reads_bypass_the_coordinator_and_a_frozen_rank(
     assert answers_gathered(Viewer(cluster)) > 0
 
 
+def test_variables_that_are_read_whole_in_turn_share_their_requests(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster({"error": 2, "thresholds": [0, 0.5]}).up()
+    play(cluster, range(20))
+    maps, viewer = quorra.open(cluster.dir), Viewer(cluster)
+    before = answers_gathered(viewer)
+    maps.load()
+    # The percentiles, their bounds, the extremes, and the exceedances with their bounds.
+    assert answers_gathered(viewer) - before == 4
+    cluster.quorra("export")
+    with xarray.open_dataset(cluster.dir / "maps.nc") as saved:
+        for name in (one for one in saved if "depth" in str(one)):
+            np.testing.assert_array_equal(maps[name], saved[name], str(name))
+            maps[name].values[...] = -1  # which must change no other
+
+
 def test_dataset_stays_on_its_epoch_through_checkpoints_and_a_new_leader(
     make_cluster: MakeCluster,
 ) -> None:

@@ -240,12 +240,16 @@ def read_warnings(answer: Any) -> list[str]:
     return list(answer["sensitivity_warnings"])
 
 
-def _unframe(body: bytes) -> tuple[dict[str, Any], memoryview]:
-    end = 4 + int.from_bytes(body[:4], "little")
-    return parse(body[4:end]), memoryview(body)[end:]
+def header_bytes(body: bytes | memoryview) -> int:
+    return 4 + int.from_bytes(body[:4], "little")
 
 
-def read_maps(body: bytes, expected: dict[str, Any]) -> NDArray[Any]:
+def _unframe(body: bytes | memoryview) -> tuple[dict[str, Any], memoryview]:
+    end = header_bytes(body)
+    return parse(bytes(body[4:end])), memoryview(body)[end:]
+
+
+def read_maps(body: bytes | memoryview, expected: dict[str, Any]) -> NDArray[Any]:
     """The values, if the header has the members of `expected`, among them dtype and shape."""
     header, values = _unframe(body)
     dtype = np.dtype(expected["dtype"])

@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import functools
 import http.client
+import io
 import json
+import math
 import re
 import ssl
 import subprocess
@@ -15,6 +18,7 @@ from pathlib import Path
 from typing import Any, Callable
 from urllib.parse import quote, urlsplit
 
+import numpy as np
 from numpy.typing import NDArray
 
 from quorra import _answers, _trust
@@ -28,6 +32,7 @@ _USUAL_PATIENCE_S = 30.0  # with failures
 _GREETING_TIMEOUT_S = 2.0
 _ANSWER_TIMEOUT_S = 15.0
 _MOST_ANSWER_BYTES = 1 << 34  # a mesh can be larger than any map
+_PIPE_BYTES = 1 << 20
 _RESTART_S = 3.0  # a link tells nothing of processes, so they have stopped if gone for this long
 
 
@@ -56,16 +61,21 @@ def _get(
     raise {410: Expired, 503: Unavailable}.get(response.status, QuorraError)(message)
 
 
-def _run_for_much_output(command: list[Any]) -> subprocess.CompletedProcess[bytes]:
-    """`subprocess.run` would collect 32 kB at a time and join it all, at 2.5 times the cost."""
+def _run_for_maps(command: list[Any], value_bytes: int) -> subprocess.CompletedProcess[Any]:
+    """Its output goes straight into the memory that the caller's array will have."""
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe) as process:
-        assert process.stdout and process.stderr
+        assert isinstance(process.stdout, io.BufferedReader) and process.stderr
+        with contextlib.suppress(PermissionError):  # a user's pipes have a quota
+            fcntl.fcntl(process.stdout, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
         errors: list[bytes] = []
         listener = threading.Thread(target=errors.extend, args=[process.stderr])
         listener.start()
         try:
-            output, code = process.stdout.read(), process.wait()
+            room = np.empty(_answers.header_bytes(process.stdout.peek(4)) + value_bytes + 1, "u1")
+            output = room[: process.stdout.readinto(room.data)].data
+            process.stdout.close()
+            code = process.wait()
         finally:
             process.kill()
             listener.join()
@@ -181,7 +191,8 @@ class Api:
             f"--dir={self.directory}",
             self._with_bookmark(target),
         ]
-        done = _run_for_much_output(command)
+        value_bytes = math.prod(expected["shape"]) * np.dtype(expected["dtype"]).itemsize
+        done = _run_for_maps(command, value_bytes)
         self._failures_at_ranks = self._failures_at_ranks + 1 if done.returncode else 0
         if done.returncode:
             raise Unavailable(done.stderr.decode(errors="replace"))

@@ -113,3 +113,13 @@ FROM_BELOW = {
     ),
 }
 IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd", "level"}
+
+
+def companions_of(suffix: str, listed: list[tuple[str, str, str, str]]) -> list[tuple[str, str]]:
+    """The statistic and the plane of each variable that one pass of the ranks finds with it."""
+
+    def pass_of(suffix: str, statistic: str, plane: str, _: str) -> tuple[str, bool, bool]:
+        return {"max": "min"}.get(statistic, statistic), "_change" in suffix, "confidence" in plane
+
+    own = next(pass_of(*one) for one in listed if one[0] == suffix)
+    return [(one[1], one[2]) for one in listed if pass_of(*one) == own]
