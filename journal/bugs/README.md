@@ -5,6 +5,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 [What the mends cost](what-the-mends-cost.md) is gathered in one place.
 
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
+- [A text in a condition was read as the parameter of that name](a-text-in-a-condition-is-read-as-a-parameter.md)
 - [`--any-mesh` changed where the values went](any-mesh-changes-where-values-go.md)
 - [`--delete` removed old files that the solver had only linked](feed-deletes-old-files-behind-a-new-link.md)
 - [`--ended` was ignored with `@last` and `@times`](ended-was-ignored-for-the-last-step.md)

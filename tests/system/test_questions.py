@@ -87,6 +87,25 @@ def test_a_condition_gives_the_maps_of_the_runs_that_meet_it(
     assert_array_equal(maps.extent_values, 6 * (PEAK[chosen] > 0.1).sum(axis=1))
 
 
+def test_a_text_may_also_be_the_name_of_something_else(make_cluster: MakeCluster) -> None:
+    modes = np.array(["levee", "depth", "kind", "mode", "run", "weir"])
+    study = {
+        "steps": 1,
+        "design": {"table": "runs.csv"},
+        "fields": {"depth": {"keep_values": True}},
+        "runs": {"count": len(modes)},
+    }
+    one = make_cluster(study)
+    table = {"mode": modes, "levee": range(len(modes)), "kind": ["weir"] * len(modes)}
+    (one.home / "runs.csv").write_text(csv(table))
+    send_runs(one.up(), np.ones((len(modes), 1000)))
+    cases = {f"mode != '{text}'": modes != text for text in modes}
+    cases["'levee' == mode or levee > 4"] = np.isin(modes, ["levee", "weir"])
+    cases["mode == kind"] = modes == "weir"
+    for where, chosen in cases.items():
+        assert_array_equal(quorra.ask(one.dir, where=where).run, np.flatnonzero(chosen), where)
+
+
 def test_a_conditional_map_of_an_expression_goes_to_a_gis(cluster: Cluster) -> None:
     file = cluster.home / "wide.tif"
     question = "--where", "width > 100", "--expression", "feet = peak / 0.3048 * (width / 100)"
@@ -188,6 +207,8 @@ def test_totals_and_gauges_go_to_csv(cluster: Cluster) -> None:
         ({"where": "width > 1000"}, "none of the 60 counted runs meets"),
         ({"where": "wdth > 1"}, 'unknown name "wdth"'),
         ({"where": "mode == 'pipe'"}, 'unknown name "pipe"'),
+        ({"where": "mode > 3"}, "uses mode as a number"),
+        ({"where": "mode != 'width'"}, "uses mode as a number"),
         ({"where": "peak > 1"}, "not one number for each run"),
         ({"where": "width"}, "is not a condition"),
         ({"where": "width = 100"}, 'cannot be read from "= 100"'),

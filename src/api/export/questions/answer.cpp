@@ -135,10 +135,11 @@ void Answer::apply_condition(Contents& contents, study::Weights& weights) {
     throw UserError("--where needs the runs' parameters, and their design.table cannot be found.");
   std::map<std::string, RunFigures> totals;
   part_ = 0;
-  for (const std::string& name : asked_.condition.value().names) {
+  const study::Formula condition = with_texts_in_quotes(asked_.condition.value(), parameters_);
+  for (const std::string& name : condition.names) {
     if (const AskedField* asked = asked_.find(name)) totals[name] = total_of_each_run(*asked, name);
   }
-  const RunChoice choice = choose_runs(*asked_.condition, parameters_, design_runs_, totals);
+  const RunChoice choice = choose_runs(condition, parameters_, design_runs_, totals);
   const auto is_left_out = [&](RunId run) { return run < design_runs_ && choice.is_left_out[run]; };
   KeptRuns& runs = runs_.value();
   runs.choose(std::not_fn(is_left_out));

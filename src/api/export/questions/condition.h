@@ -23,8 +23,14 @@ struct RunChoice {
   std::vector<RunId> doubtful;  // whose rounded totals are too near the condition's edge to tell
 };
 
-// The condition's names are `run`, the `totals`, the parameters and the values of those that are
-// text. `parameters` has a row for each run of the design. Throws UserError.
+// Quotes make a name of anything, so the parser cannot tell the text 'levee' from a parameter
+// called levee. This puts them back around each name that is compared with a parameter which has
+// that text.
+study::Formula with_texts_in_quotes(const study::Formula& condition,
+                                    const study::ParameterTable& parameters);
+
+// The condition's names are `run`, the `totals`, the parameters and, in quotes, the values of those
+// that are text. `parameters` has a row for each run of the design. Throws UserError.
 RunChoice choose_runs(const study::Formula& condition, const study::ParameterTable& parameters,
                       size_t runs, const std::map<std::string, RunFigures>& totals);
 
