@@ -117,7 +117,6 @@ A flood's state soon outgrows either floor, so it would gain little, while its f
 ## Not tried
 
 - Each checkpoint is read three times: back by its primary, again to be sent, and back by the backup. Dropping the first would save a fourteenth of the disk's traffic. But a primary would then delete its log on the word of a write that nobody had checked.
-- An overloaded rank still stops commits outright until a count ends. Admitting runs in step with the counts' progress would spread that wait, but not shorten it.
 
 ## Other data
 

@@ -40,6 +40,6 @@ and a small shard is never seen half loaded. Its finishing now counts.
 
 - The ration bounds the time between acknowledgments, and not each run's wait. A saturated study gets one run every 5 s, so most of its runs still wait for the loads.
 - A study whose handoffs would need more than half of the time, or more than the keepers' room, slows down too. Lockgate with `error = 2` has not been restarted in this way.
-- On that overloaded machine, one trial shed a rank 100 s after all had restarted, when the recovery was over. Two later trials there shed healthy ranks that had not restarted, and took seven minutes for the usual four. We traced none of these, and do not know whether the old rule did the same. The test marks a shedding after its first 25 s as an expected failure.
+- On that overloaded machine, one trial shed a rank 100 s after all had restarted, when the recovery was over. Two later trials there shed healthy ranks that had not restarted, and took seven minutes for the usual four. We traced none of these, and do not know whether the old rule did the same. [A later entry](saturation.md) traces why busy ranks were shed.
 - A load that shows no progress for 26 s is still taken for a stuck one, and its rank is shed.
 - One trial of those slow ranks once acknowledged nothing for 75 s, and no log of it was kept. Under the old rule, any load of that length did so, as did a load that was given up and begun again by heirs. We have not seen it again.

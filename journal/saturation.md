@@ -2,3 +2,72 @@
 
 **The problem.** In [an unpaced Lockgate](where-the-time-goes.md#what-stands-in-the-way), solvers sent every byte twice, and ranks were shed 25 times with no fault.
 `scripts/bench saturated` shows the same on one machine. Each of 16 ranks has 6% of a core, less up to 60% that changes every few seconds, and 300 runs that take no time go at once.
+
+## The causes
+
+Left to run for ten minutes, that study counted 662 runs, at about one a second, and its solvers sent 3.6 times their codes. With all ranks on one core, and so equally slow, 12 ranks had nothing handed off and shed nobody.
+So **our guess, that staging evicts runs by itself, was wrong.** Unevenness starts a chain:
+
+1. A rank at half speed keeps a run waiting for a hedge, so the run is handed off. The hedge should have grown with the queue, but it learns only while nothing is late, and now something always is.
+2. A later run's handoffs arrive first, so the proposal is given up. Its runs have been folded and have left the staging, so they are sent again to *every* rank.
+3. The rank is now behind. That counted as being late all of the time, even if it went as fast as its peers.
+4. With 32 runs waiting, it was shed after 1.8 s. A saturated study always has as many. Its heirs were then the slow ones.
+
+On three real servers the same chain began with one hiccup, at two thirds of the intended pace. One server was shed four times in five minutes, and the solvers sent 82 GB for 3,440 runs.
+
+## The changes
+
+| | The rule |
+|---|---|
+| Patience | A run waits for a few ranks twice as long as most would need for the queue behind the first runs, up to six times its own wait for most. That wait is no rank's fault, so it is learnt even while some are late. A rank that misses two reports gets the same time. |
+| Proposals | One whose handoffs are on their way is kept for a hedge. |
+| No haste | A pile of runs no longer hastens a shedding. Only a rank whose copying is stuck is shed sooner. |
+| Room | The 5 s rule counts only while the peers have no backlog and have disk for the shards, and the rank goes at under half of the study's speed. Otherwise it takes 75% of 20 s, or of the patience. A rank that keeps pace is late only while most others have nothing to do. |
+| Pace | See below. |
+
+Each row is 60 s of `saturated`, on a machine with a load of 100 to 200, with old and new side by side. We did not measure the changes singly, beyond the second row.
+
+| | Runs a second | Bytes that were sent again | Ranks shed | Shards moved |
+|---|---|---|---|---|
+| Before, three trials | 3.0, 2.1, 2.1 | 48%, 62%, 57% | 3, 4, 5 | 110, 164, 203 |
+| A longer hedge and a longer window for shedding | 4.8 | 26% | 1 | 1 |
+| **All, four trials** | **5.7, 5.6, 5.4, 6.4** | **2%, 4%, 2%, 7%** | **0** | **0** |
+
+What is still sent again comes from evictions, with no handoff and no proposal given up. We suppose that they happen at the start, when runs that are still computing hold the slots.
+
+The three real servers then shed a rank once in eight minutes, for 12 s, and their solvers sent 105 GB for 6,193 runs. The slowest acknowledgment fell from 35 s to 13 s. Other changes came between the two trials.
+
+`slow-rank`, with 4 ranks, phases of 8 s and 26 runs a second, had an `ack_p99_s` of 4.1 and 7.0 before, and 5.3 after. The machine was too busy to show a small difference. `tail` was not run.
+
+**What failed.** Lengthening the hedge itself also lengthened the timers that are reckoned in hedges, and ranks that solvers could not reach were not shed in five minutes. So patience is a separate figure.
+Calling a copy late only after that patience made a hung rank cost 41 s, where its test allows 30.
+
+Both judges stay, as does `Recovery`. Patience decides whether one run goes without a rank, and the `Shedder` whether the rank's shards move.
+
+## Pacing commits to the counts
+
+A rank takes no records while a log is overgrown, so servers that could not keep up stopped for as long as a count takes. Each rank now reports how near its logs are to that length, and how long it needs to count a run.
+The leader spaces its proposals by that time when some log is halfway there, by next to nothing before, and by at most three times the usual rank's.
+
+The leader does this, and not each rank, because a rank that paused by itself would look late and be handed off. A simulated study whose counts take 10 s has no gap of 5 s.
+On one machine, with two ranks and a count-heavy field, the longest gap was 1.2 s for 1.7, at 6.7 runs a second for 6.9. Those counts take only a second or two: **a count of half a minute has been tried only in simulation.**
+
+With a second copy, and 10 s for each of the count, its transfer and the deletion, the simulation still had gaps of 17 s. The pace goes by the count's time alone.
+
+## A slow disk, and too little memory
+
+Three ranks took 10 runs a second, of 3.6 million binned values. A control group then held a rank's disk to a quarter of what it had been writing, or its memory to a part of what it had used, for 50 s. Each row is one trial.
+
+| | What happened |
+|---|---|
+| One slow disk | Once the rank was shed in 6 s, and no run waited 2 s. Once it was never shed, the keepers filled up, and nothing counted for 28 s. We infer that it was excused for fetching checkpoints, as a rank that returns is: the first trial showed that excuse. It no longer applies to a rank that is behind with its own shards. In one trial since, the rank was shed, and no run waited 4 s. |
+| All disks slow | Up to 128 runs may go into one epoch, and gaps were 18 and 22 s, at 1.9 and 1.6 runs a second. Epochs of binned fields are now cut to about 4 s, which gave a gap of 12 s, at 2.3 runs a second. |
+| 60% of its memory | The rank was not killed, and no run waited 4 s. |
+| 25% | The kernel killed it 14 times. Its shards moved away, and no run waited 1 s. |
+
+## Open
+
+- Three servers can still shed one for a few stalls of two or three seconds in a row, although the other two must then hold everything.
+- A rank that hangs in a saturated study stops it for up to half of the time that its runs were queuing anyway.
+- A saturated study still gets only one run every 5 s while a restarted rank loads. We tried as many runs as come to the same bytes, which is five for one rank of eight.
+  If the load never ends, the heirs must fold those too, and the study lost 48 s where its test allows 45. We took it out. A binned field has no state to load.

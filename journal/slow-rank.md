@@ -43,7 +43,7 @@ These have `--phase-s 10 --concurrency 150`, with files in memory, on a busy mac
 | No haste at all (`XA`) | 68 | 1.6 | 1.23 |
 | **A pile counts only after 2 s,** with a quicker solver's library too | 43, 48 | 1.8, 1.6 | 2.09, 1.22 |
 
-We kept the haste for a pile that lasts, since handoffs are then really too slow. The chosen rule has not been measured at the highest capacity. The ratio of sends compares times of 1 or 2 ms,
+We kept the haste for a pile that lasts, since handoffs are then really too slow, and [later removed it](saturation.md). The chosen rule has not been measured at the highest capacity. The ratio of sends compares times of 1 or 2 ms,
 and on a busy machine it is noise.
 
 ## Each phase, in 0.3.0

@@ -73,7 +73,7 @@ Of the ranks' 7.0 ns a value up to 90%, the loop took 2.6, counting 2.1, viewers
 
 1. **Under overload, Quorra does its work twice.** The solvers sent 2.6 TB, where the paced study sent 1.3 TB for the same runs. We suspect that staged runs are evicted and sent again, but did not record the evictions.
 2. **Busy ranks are taken for slow ones.** With no fault, ranks were shed 25 times, and shards moved 1,193 times. The servers sent each other 3.5 TB, for 2.5 in the paced study with its eight faults. They wrote 6.2 TB, for 4.5.
-   When every rank is busy, moving a shard only adds work. `test_restarts.py` shows the same on one machine, as an expected failure.
+   When every rank is busy, moving a shard only adds work. [Both points have since been traced and mended](saturation.md).
 3. **The network costs more than the arithmetic.** The ranks' processes took 27% of their machines' cores, and everything else took 32%, which we suppose is chiefly the tunnel. Mending the first two points should cut the solvers' bytes by half, and the servers' by about a third.
 4. **A first map reads its whole chain in the log.** At the true pace that made viewers half of the servers' cost, and made the slowest maps take 25 s.
 
