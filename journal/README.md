@@ -160,6 +160,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [What an edit is](edits.md): the difference from the file that was last given.
 - [Later questions](later-questions.md): conditions, totals and buildings from kept values, with bounds for rounded ones.
 - [From a map back to a run](from-a-map-to-a-run.md): which run set a maximum, how to find one in feet without crying wolf, and replays.
+- [An archive that can be opened](archives.md): what `maps.nc` records of its study, and a page that needs no server.
 - [Weights](weights.md): applied when a map is read, and why a withdrawn run's rate is missing.
 
 ## Knowing that it works

@@ -7,6 +7,7 @@
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
 #include "cli/operate/which_runs.h"
+#include "cli/report/progress.h"
 #include "cli/start/started_study.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/supervisor/processes.h"
@@ -86,6 +87,28 @@ void warn_of_unread_weights(const study::StudyDirectory& directory) try {
   // A study does not need its tables' files.
 }
 
+int say_what_it_holds(const api::ExportOptions& options, const api::Exported& done) {
+  fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
+             done.runs, readable_bytes(done.bytes));
+  if (!done.nearest.runs.empty())
+    fmt::print("{}", nearest_runs(options.question.nearest, done.nearest));
+  if (!done.warning.empty()) fmt::print(stderr, "warning: {}\n", done.warning);
+  return done.verdict.outside > 0 ? Command::kOutsideStatedError : 0;
+}
+
+api::Exported export_from_archive(const std::filesystem::path& archive,
+                                  api::ExportOptions options) {
+  api::check_options(options);
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
+  Progress progress;
+  options.progress = [&](double share) {
+    if (stop_requested) throw UserError("interrupted.");
+    progress.update(
+        share, fmt::format("Writing {}: {:.0f}%", options.file.filename().string(), 100 * share));
+  };
+  return api::export_archive(archive, options);
+}
+
 int export_study(const std::string& path, api::ExportOptions options) {
   const study::StudyDirectory directory = open_original(path);
   if (options.file.empty()) options.file = api::maps_file(directory);
@@ -93,12 +116,7 @@ int export_study(const std::string& path, api::ExportOptions options) {
   const auto servers = start_if_stopped(directory);
   const api::Exported done = write_results(directory, options).maps;
   warn_of_unread_weights(directory);
-  fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
-             done.runs, readable_bytes(done.bytes));
-  if (!done.nearest.runs.empty())
-    fmt::print("{}", nearest_runs(options.question.nearest, done.nearest));
-  if (!done.warning.empty()) fmt::print(stderr, "warning: {}\n", done.warning);
-  return done.verdict.outside > 0 ? Command::kOutsideStatedError : 0;
+  return say_what_it_holds(options, done);
 }
 
 void export_if_stale(const std::string& path) {
@@ -154,14 +172,17 @@ void add_question_options(CLI::App& app, api::Question& question, CLI::Option* f
 
 Command::Action define_export(CLI::App& app) {
   const auto directory = add_directory_option(app);
+  app.get_option("--dir")->required(false);
   const auto options = std::make_shared<api::ExportOptions>();
+  const auto archive = std::make_shared<std::filesystem::path>();
   const auto if_stale = std::make_shared<bool>();
-  CLI::Option* const file = app.add_option("file", options->file,
-                                           "NAME.nc for NetCDF, NAME.tif for GeoTIFF, NAME.gpkg "
-                                           "for outlines, NAME.csv for gauges or --at, or NAME.xmf "
-                                           "for ParaView (default: the study's maps.nc)");
+  CLI::Option* const file = app.add_option(
+      "file", options->file,
+      "NAME.nc for NetCDF, NAME.tif for GeoTIFF, NAME.gpkg "
+      "for outlines, NAME.csv for gauges or --at, NAME.html for a browser, or NAME.xmf "
+      "for ParaView (default: the study's maps.nc)");
   CLI::Option* const choices[] = {
-      file,
+      file, app.add_option("--from", *archive, "A maps.nc to export, in place of a study"),
       app.add_flag("--gis", options->for_gis, "Lay NAME.nc out for a GIS: as a raster, or as UGRID")
           ->needs(file),
       app.add_option("--resolution", options->resolution,
@@ -210,6 +231,20 @@ Command::Action define_export(CLI::App& app) {
   const auto only_check = std::make_shared<bool>();
   app.add_flag("--only-check", *only_check)->group("");  // for a dataset that outlives its study
   return [=] {
+    if (!archive->empty() && *only_check) {
+      if (api::has_sound_seal(*archive)) return 0;
+      throw UserError(
+          fmt::format("{} is damaged, has been changed, or is not a study's maps.nc.\n  "
+                      "xarray.open_dataset reads it unchecked.",
+                      archive->string()));
+    }
+    if (!archive->empty() && options->file.empty())
+      throw UserError(
+          "--from needs a file to write.\n  An example is `quorra export --from maps.nc "
+          "peak.tif`.");
+    if (!archive->empty())
+      return say_what_it_holds(*options, export_from_archive(*archive, *options));
+    if (directory->empty()) throw UserError("--dir is required.\n  Or give a maps.nc with --from.");
     if (*if_stale) {
       export_if_stale(*directory);
       return 0;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "api/export/archive/viewer.h"
 #include "cli/command.h"
 #include "cli/operate/original.h"
 #include "cli/report/status.h"
@@ -30,11 +31,31 @@ int view(const study::StudyDirectory& directory) {
   return 0;
 }
 
-Command::Action define_view(CLI::App& app) {
-  return [directory = add_directory_option(app)] { return view(open_original(*directory)); };
+int view_archive(const std::filesystem::path& file) {
+  const api::ArchiveViewer viewer(file);
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
+  fmt::print("{} is at {}\nIt is served until you press Ctrl-C.\n", viewer.study_name(),
+             viewer.link());
+  std::fflush(stdout);
+  while (!stop_requested) std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  return 0;
 }
 
-const Command kView("view", "Show a study's page, even if it has finished", define_view);
+Command::Action define_view(CLI::App& app) {
+  const auto directory = add_directory_option(app);
+  app.get_option("--dir")->required(false);
+  const auto archive = std::make_shared<std::filesystem::path>();
+  app.add_option("archive", *archive, "A maps.nc to show, in place of a study");
+  return [=] {
+    if (!archive->empty()) return view_archive(*archive);
+    if (directory->empty()) throw UserError("--dir is required.\n  Or give a maps.nc.");
+    return view(open_original(*directory));
+  };
+}
+
+const Command kView("view",
+                    "Show a study's page, even if it has finished, or the maps of its maps.nc",
+                    define_view);
 
 }  // namespace
 }  // namespace quorra::cli

@@ -1,13 +1,14 @@
 // The live page (docs/guide/page.md). This file ties its parts together.
 import { firstChoice, recordInAddress } from "./choice.js";
 import { connectControls, showControls } from "./controls.js";
-import { Api, sleep } from "./data/api.js";
+import { Api } from "./data/api.js";
 import { fieldNamed } from "./data/fields.js";
 import { FrameLoader } from "./data/frame_loader.js";
 import { Frames } from "./data/frames.js";
 import { History, isExpiry } from "./data/history.js";
 import { Monitor } from "./data/monitor.js";
 import { QUANTITIES } from "./data/quantities.js";
+import { sleep } from "./data/sleep.js";
 import { withWeights } from "./data/weights.js";
 import { byId } from "./dom.js";
 import { MapView } from "./map/map_view.js";

@@ -273,6 +273,19 @@ def _fresh_maps(directory: Path, percentiles: Sequence[float]) -> xr.Dataset:
     return exported(directory, f"--percentile={','.join(map(str, percentiles))}")
 
 
+def archived_maps(file: Path, percentiles: Sequence[float]) -> xr.Dataset:
+    run_program(file.parent, "export", "--only-check", f"--from={file}")
+    with _NETCDF:
+        maps = xr.open_dataset(file, engine=_SavedStudy)
+    saved = maps.percentile.values.tolist()
+    if {*percentiles} <= {*saved}:
+        return maps.sel(percentile=percentiles) if percentiles else maps
+    maps.close()
+    raise QuorraError(
+        f"{file} has only the percentiles {saved}.\n  Open the study's directory for others."
+    )
+
+
 def exported(
     directory: Path, *options: str, refusal: type[QuorraError] = QuorraError
 ) -> xr.Dataset:

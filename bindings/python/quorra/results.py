@@ -37,6 +37,7 @@ def open(
     `token`. The servers must then show that they know the token; or, which is safer if others
     have it too, a certificate from `authority`, a copy of the study's authority.pem.
     A stopped study is read from its maps.nc, which is first written afresh if it is out of date.
+    `study` may also be such a file by itself, which has only its own percentiles.
 
     `percentiles` may be any, in place of the study's. Each has its own bounds, but a stated error
     covers only the study's. For those that maps.nc lacks, a stopped study's servers are started
@@ -51,19 +52,21 @@ def open(
     # Solvers import this package too, and need none of these.
     from quorra._api import Api, Stopped
     from quorra._live import live_maps
-    from quorra._stopped import current_maps
+    from quorra._stopped import archived_maps, current_maps
 
     chosen = np.unique(np.asarray(percentiles, float)).tolist()
     if not all(0 < one < 100 for one in chosen):
         raise QuorraError(f"percentiles lie between 0 and 100, and {chosen} do not.")
     if isinstance(study, str) and study.startswith(("http://", "https://")):
         api = Api.of_link(study, token, Path(authority) if authority else None, patience)
+    elif os.path.isfile(study):
+        return archived_maps(Path(study).absolute(), chosen)
     else:
         directory = Path(study).absolute()
         if not any(os.access(directory / name, os.R_OK) for name in ("secret", "spare/secret")):
             raise QuorraError(
                 f"{directory} holds no study that you may read.\n"
-                "  Give the --dir of one of yours. For an exported file, use xarray.open_dataset."
+                "  Give the --dir of one of yours. Or give a study's maps.nc."
             )
         _check(library().quorra_check_directory(bytes(directory)))
         if _is_copy(directory):

@@ -25,15 +25,6 @@ void shuffle_bytes(ByteView from, size_t width, Bytes& to) {
   }
 }
 
-void deflate_bytes(ByteView from, Bytes& to) {
-  thread_local const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)>
-      compressor(libdeflate_alloc_compressor(kDeflateLevel), libdeflate_free_compressor);
-  QUORRA_CHECK(compressor);
-  to.resize(libdeflate_zlib_compress_bound(compressor.get(), from.size()));
-  to.resize(
-      libdeflate_zlib_compress(compressor.get(), from.data(), from.size(), to.data(), to.size()));
-}
-
 // A dataset's filters, in the order that this version of NetCDF has given them.
 class ChunkFilters {
  public:
@@ -77,6 +68,15 @@ class ChunkFilters {
 };
 
 }  // namespace
+
+void deflate_bytes(ByteView from, Bytes& to) {
+  thread_local const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)>
+      compressor(libdeflate_alloc_compressor(kDeflateLevel), libdeflate_free_compressor);
+  QUORRA_CHECK(compressor);
+  to.resize(libdeflate_zlib_compress_bound(compressor.get(), from.size()));
+  to.resize(
+      libdeflate_zlib_compress(compressor.get(), from.data(), from.size(), to.data(), to.size()));
+}
 
 // The second sum is taken as a weighted one, which the compiler can vectorize. HDF5's words are
 // big-endian, and swapping the bytes of every word only swaps those of each sum.

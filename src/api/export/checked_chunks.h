@@ -11,6 +11,9 @@ namespace quorra::api {
 
 constexpr int kDeflateLevel = 1;
 
+// In zlib's format.
+void deflate_bytes(ByteView from, Bytes& to);
+
 // As HDF5's filter has it. The size must be even.
 uint32_t fletcher32(ByteView bytes);
 

@@ -7,6 +7,7 @@
 
 #include "api/client/access.h"
 #include "api/client/definition.h"
+#include "api/export/archive/plan.h"
 #include "api/export/blocks.h"
 #include "api/export/draft.h"
 #include "api/export/file_seal.h"
@@ -30,7 +31,7 @@ namespace fs = std::filesystem;
 
 // Raise it whenever the same study would be exported with other values, variables or labels. Every
 // older maps.nc is then out of date.
-constexpr std::string_view kContentsVersion = "v4-";
+constexpr std::string_view kContentsVersion = "v5-";
 constexpr uint64_t kBestDeflation = 200;  // of maps that are dry everywhere
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
@@ -53,6 +54,10 @@ struct Format {
 
   bool has_maps() const { return create != create_csv; }
   bool is_xdmf() const { return create == create_xdmf_arrays; }
+  bool has_one_place() const { return flat && create != create_html; }
+  fs::path arrays_of(fs::path file) const {
+    return is_xdmf() ? file.replace_extension(".h5") : file;
+  }
 };
 
 Format format_of(const ExportOptions& options) {
@@ -61,10 +66,12 @@ Format format_of(const ExportOptions& options) {
   if (type == ".tif" || type == ".tiff") return {create_geotiff};
   if (type == ".csv") return {create_csv, false};
   if (type == ".gpkg") return {create_geopackage};
+  if (type == ".html") return {create_html};
   if (type == ".xmf" || type == ".xdmf") return {create_xdmf_arrays};
   throw UserError(
       fmt::format("cannot tell which format {} should have.\n  End its name in .nc for NetCDF, "
-                  "in .tif for GeoTIFF, in .gpkg for outlines, in .csv for the gauges, or in .xmf "
+                  "in .tif for GeoTIFF, in .gpkg for outlines, in .csv for the gauges, in .html "
+                  "for a browser, or in .xmf "
                   "for ParaView.",
                   options.file.string()));
 }
@@ -126,8 +133,9 @@ uint64_t map_bytes(const Contents& contents) {
   uint64_t bytes = 0;
   if (!contents.only_maps.empty()) {
     for (const FlatMap& map : flat_maps(contents))
-      bytes += estimator::value_bytes(map.field.precision) * map.field.steps;
-    return bytes * place_in(contents).cells;
+      bytes += estimator::value_bytes(map.field.precision) * map.field.steps *
+               contents.study.place_of(map.field).cells;
+    return bytes;
   }
   for (const study::FieldSpec& field : contents.fields) {
     bytes += estimator::value_bytes(field.precision) *
@@ -195,25 +203,33 @@ std::string meaning_of(const study::Study& study) {
   return fmt::format("{}{:016x}-", kContentsVersion, checksum(meaning));
 }
 
+// What the maps come from: a study, a question about one, or an archive.
+struct MapSource {
+  const study::Study& whole;
+  const study::Layout& layout;
+  std::function<std::optional<study::Mesh>(uint32_t place, bool needed)> mesh;
+  bool is_answer = false, is_for_maps_file = false, names_runs = false;
+};
+
 // All that does not depend on the epoch.
-Contents plan_contents(const study::StudyDirectory& directory, const study::Study& whole,
-                       const WindowedStudy& part, const ExportOptions& options,
-                       const Format& format, const Answer* answer) {
+Contents plan_contents(const MapSource& source, const WindowedStudy& part,
+                       const ExportOptions& options, const Format& format) {
+  const bool answer = source.is_answer;
   const study::Study& study = part.study;
   Contents contents = {.study = study,
                        .windows = part.windows,
-                       .whole_study = whole,
-                       .layout = answer ? answer->layout() : directory.layout(),
+                       .whole_study = source.whole,
+                       .layout = source.layout,
                        .options = options,
                        .fields = answer ? study.fields : choose_fields(study, options.fields),
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles
                                                                   : ascending(options.percentiles),
                        .thresholds = ascending(study.estimator.thresholds, options.thresholds),
                        .only_step = options.step};
-  contents.names_runs =
-      options.question.which_run || std::ranges::any_of(options.maps, [](const std::string& map) {
-        return map.ends_with("_run");
-      });
+  contents.names_runs = source.names_runs || options.question.which_run ||
+                        std::ranges::any_of(options.maps, [](const std::string& map) {
+                          return map.ends_with("_run");
+                        });
   for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
     field.sampling_error |= options.sampling_error;
@@ -221,7 +237,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
     constexpr double kMostUnaskedBytes = 10e9;
     const double values = double(study.place_of(field).cells) * field.steps * study.runs.count;
     const bool too_many = values * double(value_bytes(field.precision)) > kMostUnaskedBytes &&
-                          is_maps_file(options.file, directory);
+                          source.is_for_maps_file;
     field.keep_values &= !format.flat && !options.without_values && !too_many;
   }
   contents.gauge_values =
@@ -232,14 +248,15 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   for (study::FieldSpec& field : contents.fields) {
     if (options.step) cut_down_to_step(field, *options.step);
   }
-  if (format.flat)
+  if (format.has_one_place())
     keep_fields_that_share_axes(contents, !options.fields.empty() || !options.maps.empty());
   contents.meshes.resize(study.places.size());
   for (uint32_t place = 0;
        place < study.places.size() && format.has_maps() && !options.only_nearest; ++place) {
-    if (format.flat ? place != contents.fields.front().place : !contents.has_place(place)) continue;
+    const bool has_fields = std::ranges::count(contents.fields, place, &study::Field::place) > 0;
+    if (format.flat ? !has_fields : !contents.has_place(place)) continue;
     std::optional<study::Mesh>& mesh = contents.meshes[place];
-    mesh = load_mesh(study, place, format.flat);
+    mesh = source.mesh(place, format.flat);
     if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
     if (format.is_xdmf() && mesh->types.empty()) add_vertices(*mesh);
   }
@@ -282,6 +299,66 @@ void fetch_weights(ApiClient& client, Contents& contents) {
   }
 }
 
+void check_xdmf_names(const ExportOptions& options, const fs::path& arrays) {
+  if (is_there(arrays) && !holds_xdmf_arrays(arrays)) {
+    throw UserError(
+        fmt::format("{} needs {} for its arrays, and that is not from an earlier export.\n  No "
+                    "file was changed. Move it away, or choose another name.",
+                    options.file.string(), arrays.string()));
+  }
+  const fs::path namesake =
+      fs::path(options.file)
+          .replace_extension(options.file.extension() == ".xmf" ? ".xdmf" : ".xmf");
+  if (is_there(arrays) && is_there(namesake)) {
+    throw UserError(
+        fmt::format("{} needs {} for its arrays, and that holds those of {}.\n  No file was "
+                    "changed. Remove that export, or choose another name.",
+                    options.file.string(), arrays.string(), namesake.string()));
+  }
+}
+
+// `draft` has the whole of the format's arrays.
+void put_in_place(const Draft& draft, const Format& format, const Contents& contents) {
+  const ExportOptions& options = contents.options;
+  const fs::path arrays = format.arrays_of(options.file);
+  SetAside earlier;
+  if (format.flat) earlier.side_files_of(options.file);
+  std::optional<Draft> description;
+  if (format.is_xdmf()) {
+    description.emplace(options.file).write(xdmf_text(contents, arrays.filename()));
+    description->sync();
+    earlier.own(options.file);
+    earlier.own(arrays);
+  }
+  draft.move_into_place();
+  if (description) description->move_into_place();
+  if (format.create != create_netcdf && format.has_maps()) warn_of_missing_rate(contents);
+}
+
+Contents plan_from(const Archive& archive, const WindowedStudy& part,
+                   const ExportOptions& options) {
+  const auto mesh = [&](uint32_t place, bool needed) {
+    const std::optional<study::MeshSpec>& spec = archive.study().places[place].mesh;
+    std::optional<study::Mesh> found = archive.mesh(place);
+    if (found || !needed || !spec || spec->is_grid()) return found;
+    throw UserError(
+        "the archive lacks its mesh, which could not be read when it was written.\n  Export it "
+        "again from its study.");
+  };
+  Contents contents =
+      plan_contents({archive.study(), archive.layout(), mesh, false, false, archive.names_runs()},
+                    part, options, format_of(options));
+  contents.saved_windows = archive.windows();
+  archive.complete(contents);
+  return contents;
+}
+
+const fs::path& with_guards(const fs::path& file) {
+  guard_against_strangers();
+  calm_hdf5();
+  return file;
+}
+
 // Nothing if the ledger's definition has ceased to be the `published` one.
 std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiClient& client,
                                     const std::optional<study::Cache>& published,
@@ -289,14 +366,16 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   const study::Study study =
       study::study_of(published ? published->definition : directory.definition(), directory);
   const Format format = format_of(options);
-  const bool as_xdmf = format.is_xdmf();
   const auto answer =
       is_a_question(study, options) ? std::make_unique<Answer>(directory, study, options) : nullptr;
   WindowedStudy part =
       answer ? cut_down_to_window(answer->study(), answer->study().fields, options.window)
              : cut_down_to_window(study, choose_fields(study, options.fields), options.window);
-  Contents contents = plan_contents(directory, answer ? answer->study() : study, part, options,
-                                    format, answer.get());
+  Contents contents = plan_contents(
+      {answer ? answer->study() : study, answer ? answer->layout() : directory.layout(),
+       std::bind_front(load_mesh, std::cref(part.study)), bool(answer),
+       is_maps_file(options.file, directory)},
+      part, options, format);
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
   const nlohmann::json snapshot = client.get("/v1/snapshot");
@@ -327,7 +406,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                     .warning = warning_about(contents),
                     .nearest = contents.nearest};
   }
-  const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
+  const fs::path arrays = format.arrays_of(options.file);
   const bool is_deflated = format.create == create_netcdf && contents.has_footprints();
   make_room(arrays,
             format.has_maps() ? map_bytes(contents) / (is_deflated ? kBestDeflation : 1) : 0);
@@ -359,21 +438,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
 
   guard_against_strangers();
   calm_hdf5();
-  if (as_xdmf && is_there(arrays) && !holds_xdmf_arrays(arrays)) {
-    throw UserError(
-        fmt::format("{} needs {} for its arrays, and that is not from an earlier export.\n  No "
-                    "file was changed. Move it away, or choose another name.",
-                    options.file.string(), arrays.string()));
-  }
-  const fs::path namesake =
-      fs::path(options.file)
-          .replace_extension(options.file.extension() == ".xmf" ? ".xdmf" : ".xmf");
-  if (as_xdmf && is_there(arrays) && is_there(namesake)) {
-    throw UserError(
-        fmt::format("{} needs {} for its arrays, and that holds those of {}.\n  No file was "
-                    "changed. Remove that export, or choose another name.",
-                    options.file.string(), arrays.string(), namesake.string()));
-  }
+  if (format.is_xdmf()) check_xdmf_names(options, arrays);
   // The ranks work this out while the file is being laid out.
   auto judged = std::async(std::launch::async, [&] {
     return answer ? Json() : fetch_accuracy(directory, contents, hurry);
@@ -407,18 +472,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                                 options.file.string()));
   }
   if (has_been_edited(client, published)) return std::nullopt;
-  SetAside earlier;
-  if (format.flat) earlier.side_files_of(options.file);
-  std::optional<Draft> description;
-  if (as_xdmf) {
-    description.emplace(options.file).write(xdmf_text(contents, arrays.filename()));
-    description->sync();
-    earlier.own(options.file);
-    earlier.own(arrays);
-  }
-  draft.move_into_place();
-  if (description) description->move_into_place();
-  if (format.create != create_netcdf && format.has_maps()) warn_of_missing_rate(contents);
+  put_in_place(draft, format, contents);
   return Exported{identity,
                   published,
                   study.runs.count,
@@ -505,6 +559,47 @@ Exported export_maps(const study::StudyDirectory& directory, const ExportOptions
       fmt::format("cannot write {}: {}\n  No file was changed, and the study's results "
                   "are safe. Run `quorra export` to try again.",
                   options.file.string(), why.empty() ? error.what() : why));
+}
+
+ArchivePlan::ArchivePlan(const fs::path& file, const ExportOptions& options)
+    : archive(with_guards(file)),
+      part(cut_down_to_window(archive.study(), choose_fields(archive.study(), options.fields),
+                              options.window)),
+      contents(plan_from(archive, part, options)) {}
+
+Exported export_archive(const fs::path& archive, const ExportOptions& options) try {
+  const Format format = format_of(options);
+  if (!options.question.empty())
+    throw UserError(
+        "a question needs the study itself, and not its archive.\n  Give --dir in place of "
+        "--from.");
+  if (format.create == create_netcdf)
+    throw UserError(
+        "the archive is such a file already.\n  Add --gis, or choose another format. Python can "
+        "save any part of it.");
+  const fs::path arrays = format.arrays_of(options.file);
+  if (is_same_file(archive, options.file) || is_same_file(archive, arrays))
+    throw UserError("that would replace the archive.\n  Give the export another name.");
+  const ArchivePlan plan(archive, options);
+  const Contents& contents = plan.contents;
+  make_room(arrays, format.has_maps() ? map_bytes(contents) : 0);
+  if (format.is_xdmf()) check_xdmf_names(options, arrays);
+  const Draft draft(arrays);
+  const auto file = format.create(draft.path(), contents);
+  plan.archive.write(contents, *file);
+  file->close();
+  draft.sync();
+  put_in_place(draft, format, contents);
+  return {.epoch = contents.epoch,
+          .runs = contents.manifest.size(),
+          .bytes = fs::file_size(reach(arrays)),
+          .warning = warning_about(contents),
+          .verdict = contents.verdict};
+} catch (const UserError&) {
+  throw;
+} catch (const std::runtime_error& error) {
+  throw UserError(fmt::format("cannot write {} from {}: {}\n  No file was changed.",
+                              options.file.string(), archive.string(), error.what()));
 }
 
 bool is_maps_file(const fs::path& file, const study::StudyDirectory& directory) {

@@ -95,6 +95,10 @@ void check_options(const ExportOptions& options);
 // was.
 Exported export_maps(const study::StudyDirectory& directory, const ExportOptions& options);
 
+// The same from a NetCDF export, such as maps.nc, without its study. Only the file's own maps can
+// be had.
+Exported export_archive(const std::filesystem::path& archive, const ExportOptions& options);
+
 // Where `quorra run` leaves the maps.
 inline std::filesystem::path maps_file(const study::StudyDirectory& directory) {
   return directory.path() / study::Entry::kMaps;

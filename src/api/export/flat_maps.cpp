@@ -51,7 +51,7 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
                           about(variable.kind).needs == estimator::Option::kKeptValues};
         if (!variable.of_change && !about(variable.kind).unitless)
           blending.dry_mark = study::Absence(contents.layout, field).mark;
-        maps.push_back({name, variable.long_name(field), field, variable, blending});
+        maps.push_back({name, variable.long_name(field), field, variable, blending, i});
       }
     }
   }

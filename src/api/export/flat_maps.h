@@ -24,6 +24,7 @@ struct FlatMap {
   const study::FieldSpec& field;
   const Variable& variable;
   Blending blending;
+  size_t index = 0;  // among the variable's maps
 };
 
 // Such as depth_p95_lower, or depth_2.5_exceedance.

@@ -202,12 +202,23 @@ struct Contents {
     std::vector<double> on_mesh;
   } features;
   NearRuns nearest;
+  // By place, those of the archive that the maps come from, if they do.
+  std::vector<std::optional<Window>> saved_windows;
   // Whether kept fields have the maps _min_run and _max_run.
   bool names_runs = false;
 
   // An answer leaves out the places that it is not about.
   bool has_place(uint32_t place) const {
     return options.question.empty() || std::ranges::count(fields, place, &study::Field::place) > 0;
+  }
+  // The place's window, as one of the study's whole grid.
+  std::optional<Window> window_in_study(uint32_t place) const {
+    const std::optional<Window> saved = saved_windows.empty() ? std::nullopt : saved_windows[place];
+    const std::optional<Window>& own = windows[place];
+    if (!saved || !own) return own ? own : saved;
+    return Window{{saved->first[0] + own->first[0], saved->first[1] + own->first[1]},
+                  own->size,
+                  saved->columns};
   }
   const estimator::Scenarios& scenarios() const { return study.design.scenarios; }
   // One for each map of this kind that a field has at each step.
@@ -435,6 +446,8 @@ std::unique_ptr<MapFile> create_geopackage(const std::filesystem::path& path,
                                            const Contents& contents);
 std::unique_ptr<MapFile> create_gis_netcdf(const std::filesystem::path& path,
                                            const Contents& contents);
+// One page that shows the maps, which may be on any places.
+std::unique_ptr<MapFile> create_html(const std::filesystem::path& path, const Contents& contents);
 // The arrays of an XDMF time series; and its text, given their file's name.
 std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);

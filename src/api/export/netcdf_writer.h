@@ -12,6 +12,8 @@ class NetcdfWriter : public MapFile {
   ~NetcdfWriter() override;
   size_t chunk_cells(size_t all_cells) const override;
   void close() override;
+  // Throws std::runtime_error unless it is NC_NOERR.
+  static void check(int status);
 
  protected:
   enum class Storage : uint8_t {
@@ -21,7 +23,6 @@ class NetcdfWriter : public MapFile {
   };
   NetcdfWriter(const std::filesystem::path& path, Storage storage);
 
-  static void check(int status);
   static nc_type type_of(const study::FieldSpec& field) {
     return field.precision == estimator::Precision::kFloat64 ? NC_DOUBLE : NC_FLOAT;
   }

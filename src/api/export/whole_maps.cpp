@@ -9,9 +9,7 @@
 namespace quorra::api {
 
 WholeMaps::WholeMaps(const Contents& contents)
-    : contents_(contents),
-      cells_(place_in(contents).cells),
-      spool_(open_file(Draft(contents.options.file).path().c_str(), O_RDWR)) {
+    : contents_(contents), spool_(open_file(Draft(contents.options.file).path().c_str(), O_RDWR)) {
   if (!spool_) throw std::runtime_error(error_text());
   for (uint64_t end = 0; const FlatMap& map : flat_maps(contents)) {
     offsets_[map.name] = end;
@@ -21,7 +19,8 @@ WholeMaps::WholeMaps(const Contents& contents)
 
 uint64_t WholeMaps::offset_of(const std::string& name, const study::Field& field, size_t step,
                               size_t cell) const {
-  return offsets_.at(name) + (step * cells_ + cell) * estimator::value_bytes(field.precision);
+  return offsets_.at(name) + (step * contents_.study.place_of(field).cells + cell) *
+                                 estimator::value_bytes(field.precision);
 }
 
 void WholeMaps::write(const Block& block, const Variable& variable, size_t index,
@@ -35,8 +34,14 @@ void WholeMaps::write(const Block& block, const Variable& variable, size_t index
 }
 
 std::vector<double> WholeMaps::read(const FlatMap& map, uint32_t step) const {
+  return as_doubles(map.field, read_bytes(map, step).data(),
+                    contents_.study.place_of(map.field).cells);
+}
+
+Bytes WholeMaps::read_bytes(const FlatMap& map, uint32_t step) const {
   if (contents_.options.progress) contents_.options.progress(1);
-  Bytes bytes(cells_ * estimator::value_bytes(map.field.precision));
+  Bytes bytes(contents_.study.place_of(map.field).cells *
+              estimator::value_bytes(map.field.precision));
   const uint64_t offset = offset_of(map.name, map.field, step, 0);
   for (size_t done = 0; done < bytes.size();) {
     const ssize_t got =
@@ -44,7 +49,7 @@ std::vector<double> WholeMaps::read(const FlatMap& map, uint32_t step) const {
     if (got <= 0) throw std::runtime_error(error_text());
     done += got;
   }
-  return as_doubles(map.field, bytes.data(), cells_);
+  return bytes;
 }
 
 }  // namespace quorra::api

@@ -17,6 +17,8 @@ class WholeMaps : public MapFile {
 
   // A value for each cell. Throws if the user has given the export up.
   std::vector<double> read(const FlatMap& map, uint32_t step) const;
+  // The same, in the field's precision.
+  Bytes read_bytes(const FlatMap& map, uint32_t step) const;
   const Contents& contents() const { return contents_; }
 
  private:
@@ -24,7 +26,6 @@ class WholeMaps : public MapFile {
                      size_t cell) const;
 
   const Contents& contents_;
-  const size_t cells_;
   Descriptor spool_;
   std::map<std::string, uint64_t> offsets_;
 };

@@ -6,6 +6,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/etcd/packed_value.h"
+#include "platform/os/base64.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -15,12 +16,6 @@ void expect(bool shape_is_right) {
 }
 
 unsigned char* raw(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
-
-std::string to_base64(std::string bytes) {
-  std::string text(bytes.size() / 3 * 4 + 5, '\0');
-  text.resize(EVP_EncodeBlock(raw(text), raw(bytes), bytes.size()));
-  return text;
-}
 
 std::string bytes_field(const Json& object, const char* name) {
   std::string text = text_field(object, name);

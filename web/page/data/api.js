@@ -1,13 +1,8 @@
 // The HTTP API (docs/reference/http-api.md), asked of whichever coordinator answers.
+import { unframe } from "./framing.js";
 import { signedFetch } from "./signed_fetch.js";
 
 const TIMEOUT_MS = 120_000;
-const ARRAY_TYPES = {
-  uint8: Uint8Array,
-  uint32: Uint32Array,
-  float32: Float32Array,
-  float64: Float64Array,
-};
 
 // The coordinator answered, but not with what was asked for.
 export class Refusal extends Error {
@@ -15,17 +10,6 @@ export class Refusal extends Error {
     super(message);
     this.status = status;
   }
-}
-
-export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-
-// A binary answer's JSON, with `array(...)` to view the values that follow it.
-export function unframe(buffer) {
-  const length = new DataView(buffer).getUint32(0, true);
-  const header = JSON.parse(new TextDecoder().decode(new Uint8Array(buffer, 4, length)));
-  const array = ({ dtype, offset = 0, count }) =>
-    new ARRAY_TYPES[dtype](buffer, 4 + length + offset, count);
-  return { header, array };
 }
 
 export class Api {

@@ -1,6 +1,6 @@
 // Keeps a frame coming: at once when the viewer wants another, and at a pace that spares the ranks
 // when only the epoch has moved on. One frame is loaded at a time.
-import { sleep } from "./api.js";
+import { sleep } from "./sleep.js";
 
 const LEAST_REST_MS = 500;
 const REST_PER_LOAD = 3; // so following the study keeps a request open a quarter of the time

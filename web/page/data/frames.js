@@ -9,6 +9,7 @@ import { fieldNamed, hasDryMark, nounOf, usualCutoff } from "./fields.js";
 import { Manifests } from "./manifests.js";
 import { QUANTITIES } from "./quantities.js";
 import { nameCommonestRuns } from "./run_names.js";
+import { extremes, limited, pick } from "./scales.js";
 import { describeWeights, runsChosen, runsIn } from "./weights.js";
 
 const SAMPLED_CELLS = 8192;
@@ -18,7 +19,6 @@ const STRIP_CELLS = 1024;
 const SAMPLED_STRIPS = 128;
 const isCostlyToSample = ({ absolute_error: error, cells }) =>
   error > 0 && cells > SAMPLED_STRIPS * STRIP_CELLS;
-const OUTLYING_SHARE = 0.0005;
 
 export class Frames {
   #api;
@@ -196,26 +196,4 @@ export class Frames {
   }
 }
 
-// A value for each pixel: NaN where there is no cell.
-function pick(layer, positions) {
-  const picked = new layer.constructor(positions.length);
-  for (let i = 0; i < picked.length; ++i) picked[i] = positions[i] < 0 ? NaN : layer[positions[i]];
-  return picked;
-}
-
 const commonFactor = (a, b) => (b === 0 ? a : commonFactor(b, a % b));
-
-// A few wild cells must not wash out the map; but a few cells may be all that it has to show.
-function extremes(values) {
-  const sorted = values.filter(Number.isFinite).sort();
-  const outlying = Math.floor(sorted.length * OUTLYING_SHARE);
-  const most = [sorted[outlying], sorted.at(-1 - outlying)];
-  return most[0] < most[1] ? most : [sorted[0], sorted.at(-1)];
-}
-
-function limited([least, greatest], { low, high }) {
-  const span = greatest - least;
-  const from = low ?? (high !== null && high <= least ? high - span : least);
-  const to = high ?? greatest;
-  return [from, to > from ? to : from + span];
-}

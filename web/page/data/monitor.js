@@ -1,5 +1,6 @@
 // Follows the study's status, and turns to another coordinator when one stops answering.
-import { Refusal, sleep } from "./api.js";
+import { Refusal } from "./api.js";
+import { sleep } from "./sleep.js";
 
 const PERIOD_MS = 1000;
 const RETRY_MS = 400;

@@ -45,12 +45,12 @@ export function statisticName(statistic) {
 const DRY_IN_SOME_RUNS = { partlyDry: () => "dry in some runs, so it has none" };
 const MAY_BE_DRY = { partlyDry: () => "the interval reaches from dry ground to a level" };
 
-const fromZero = (_, high) => roundRange(0, high);
+export const fromZero = (_, high) => roundRange(0, high);
 
 // The percentile is known to float32's seven digits, but its rank is not (docs/reference/accuracy.md).
 const atResolution = (i, [bound]) => bound[i] === 2 ** -126;
 
-function aboutZero(low, high) {
+export function aboutZero(low, high) {
   const [, reach] = fromZero(0, Math.max(-low, high));
   return [-reach, reach];
 }

@@ -152,7 +152,8 @@ function describe(reading, frame) {
   if (name && hasDryMark(field) && Number.isNaN(reading.value)) return name;
   if (quantity.ofRuns && !Number.isNaN(reading.value))
     return `run ${reading.layers[0][reading.pixel]}`;
-  const bound = quantity.option === "rates" && field.low_is_worse ? lowerBound : upperBound;
+  const isLower = quantity.isLowerBound ?? (quantity.option === "rates" && field.low_is_worse);
+  const bound = isLower ? lowerBound : upperBound;
   const isNever = field.never && reading.layers.every((one) => one[reading.pixel] === Infinity);
   const isInUnits = !quantity.units && !quantity.legend;
   const digits = isInUnits ? digitsFor(field, ...scale.range) : 5;

@@ -1,5 +1,5 @@
 // For a gauge, or a field that keeps its values: saves those of the chosen cell, beside each run's parameters.
-import { unframe } from "../data/api.js";
+import { unframe } from "../data/framing.js";
 import { runsChosen } from "../data/weights.js";
 import { byId, download, fileStem, fill } from "../dom.js";
 

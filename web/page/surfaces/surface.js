@@ -18,12 +18,13 @@
 //   identify(position)  {cell}; and {step}, if the plane shows time
 //   sampling       a remark, if cells are left out
 //   outlines       for each pixel, its cell; if they are large enough for their edges to be drawn
-import { unframe } from "../data/api.js";
+import { unframe } from "../data/framing.js";
 import { gridSurface, sheetSurface } from "./grid.js";
 import { unstructuredSurface } from "./unstructured.js";
 
 // `mesh` is the answer of /v1/mesh, if the place has one. A grid's node is drawn as a cell around it.
-export async function openSurface(place, mesh) {
+// A page that can have no worker gives `startCutter`: see mesh_cutter.js.
+export async function openSurface(place, mesh, startCutter) {
   const nodes = Number(place.at === "nodes");
   const byCellId = {
     name: nodes ? "node" : "cell",
@@ -36,7 +37,8 @@ export async function openSurface(place, mesh) {
   if (!mesh) return withoutGeometry;
 
   const { header } = unframe(mesh);
-  if (header.kind !== "grid") return (await unstructuredSurface(header, mesh)) ?? withoutGeometry;
+  if (header.kind !== "grid")
+    return (await unstructuredSurface(header, mesh, startCutter)) ?? withoutGeometry;
   const axes = header.shape.map((count, i) => ({
     name: "xyz"[i],
     units: header.units,

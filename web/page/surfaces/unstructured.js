@@ -18,8 +18,8 @@ function startWorker() {
 }
 
 // Null if the mesh has only points and lines. Takes `buffer` away from the caller.
-export async function unstructuredSurface({ bounds: box, units }, buffer) {
-  const call = startWorker();
+export async function unstructuredSurface({ bounds: box, units }, buffer, start = startWorker) {
+  const call = start();
   const { cells, solid, normals, thin } = await call("open", buffer, [buffer]);
   if (normals.length === 0) return null;
 

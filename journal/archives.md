@@ -1,0 +1,24 @@
+# An archive that can be opened
+
+`maps.nc` was called the file to archive, but it had only the cells' centres, and `export`, `view` and `quorra.open` all refused it.
+
+## What the file records
+
+| Option | Verdict |
+|---|---|
+| The study's file and its stored layout | Not built. Archives are passed on, and a study file has commands, paths and perhaps licence keys. A table may have a million rows. |
+| The mesh as UGRID variables beside the maps | Not built. UGRID has no polyhedra, and `quorra.open` would then give other variables for a stopped study than for a running one. |
+| A group with the mesh and a description in JSON | Chosen. xarray passes over it, and every writer of a format then serves an archive unchanged. |
+
+The first version copied the archive's `warning` into each export. A map of one kept field then warned about withdrawn runs in other fields. The description now has the facts, and the warning is made from them as usual.
+
+## The page
+
+| Option | Verdict |
+|---|---|
+| Answer the live page's API from the archive | Not built. That page asks for any percentile, threshold or earlier epoch, and for the state of servers. |
+| Pictures that are drawn at export | Not built. It would be a second drawing code, with no value under the pointer. |
+| A small page on the live page's surfaces, painter and figure | Chosen. `quorra view FILE` serves the same page, and gives each map when it is asked for. |
+
+The modules go into the file as they are, in an import map of `data:` addresses, so the build needs no bundler. An import map does not reach a worker, so this page cuts its mesh on its own thread.
+All that comes from the user is deflated and in base 64, so no text of theirs is ever in the markup.
