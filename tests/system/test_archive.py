@@ -30,7 +30,7 @@ _DEPTH = np.random.default_rng(5).uniform(1, 2, (RUNS, STEPS, CELLS)) - _X / 40
 LEVEL = np.where(_DEPTH > 0, _DEPTH + 50, -9999).astype("f4")
 PEAK = np.delete(LEVEL.max(axis=1), WITHDRAWN, axis=0)
 NAME = "</script><img src=x onerror=\"document.title='run'\"> & co"
-EXPORTS = {
+EXPORTS: dict[str, list[str]] = {
     "peak.tif": ["--map", "peak_p95,peak_50.5_exceedance", "--resolution", "2"],
     "step.tif": ["--field", "depth", "--step", "1", "--percentile", "50", "--resolution", "2"],
     "gauges.csv": [],
@@ -43,7 +43,7 @@ EXPORTS = {
 
 
 def quorra_alone(*arguments: Any, code: int = 0) -> str:
-    command = [QUORRA, *map(str, arguments)]
+    command = [str(one) for one in (QUORRA, *arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert done.returncode == code, done.stderr
     return done.stderr
@@ -228,6 +228,11 @@ def test_weights_and_windows_hold_in_an_archive(make_cluster: MakeCluster, page:
     for name in "archive.tif", "archive.html":
         quorra_alone("export", "--from", part, home / name, *options)
     assert contents_of(home / "archive.tif") == contents_of(home / "study.tif")
+    cluster.quorra("export", one_step := home / "step.nc", "--step", "1")
+    quorra_alone("export", "--from", one_step, home / "again.tif", *options)
+    assert contents_of(home / "again.tif") == contents_of(home / "study.tif")
+    said = quorra_alone("export", "--from", one_step, home / "a.tif", "--step", "0", code=2)
+    assert "has only step 1" in said
     page.open((home / "archive.html").as_uri())
     assert "weighted by wetter" in page.caption
     assert f"{np.count_nonzero(hazard.RATES['wetter'])} runs" in page.caption

@@ -143,3 +143,30 @@ def test_a_feed_is_replayed_and_keeps_its_files(make_cluster: MakeCluster) -> No
     cluster.quorra("replay", "1", "--into", cluster.home / "again")
     written = [h5py.File(cluster.home / f"again/out-{step}.h5")["H"][:] for step in range(4)]
     assert_array_equal(written, quorra.open(cluster.dir).depth_values.sel(run=1))
+
+
+def test_a_place_that_the_solver_computes_is_given_to_it(make_cluster: MakeCluster) -> None:
+    cluster = templated_study(make_cluster)
+    rain = cluster.home.parent / "rain_2050"
+    rain.mkdir()
+    (rain / "total.txt").write_text("7")
+    look = "found = pathlib.Path('..', 'rain_%d' % 2050, 'total.txt').read_text()"
+    script = f"import pathlib\n{look}\npathlib.Path('rain').write_text(found)"
+    (cluster.home / "solver.py").write_text(script + SOLVER.format(where={}))
+    cluster.up().down()
+    cluster.quorra("replay", "0", "--into", cluster.home / "again")
+    assert (cluster.home / "again/rain").read_text() == "7"
+
+
+def test_a_packed_run_is_replayed_in_an_allocation(make_cluster: MakeCluster) -> None:
+    cluster = templated_study(make_cluster)
+    cluster.revise(
+        {"runs": {"scheduler": "packed", "packed": {"launch": ["env", "RANKS={ranks}"]}}}
+    )
+    cluster.up().down()
+    replay = "replay", "0", "--into", str(cluster.home / "again")
+    assert "QUORRA_NODEFILE" in cluster.quorra(*replay, check=False).stderr
+    (cluster.home.parent / "nodes").write_text("a 2\n")
+    cluster.environment["QUORRA_NODEFILE"] = str(cluster.home.parent / "nodes")
+    cluster.quorra(*replay)
+    assert (cluster.home / "again/depth.npy").exists()

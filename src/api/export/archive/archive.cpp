@@ -171,6 +171,13 @@ std::vector<double> Archive::at_gauges(const Contents& contents,
 
 void Archive::complete(Contents& contents) const {
   describe_epoch(description_, contents);
+  for (const auto& [name, step] : contents.question) {
+    if (name != "only_step" || !contents.only_step) continue;
+    if (step != std::to_string(*contents.only_step))
+      throw UserError(
+          fmt::format("{} has only step {}, so nothing was exported.", path_.string(), step));
+    contents.only_step.reset();
+  }
   contents.parameters = parameters("parameter_", contents.manifest.size());
   contents.failed_parameters = parameters("failed_parameter_", contents.failed.size());
   for (const FlatMap& map : flat_maps(contents)) place_of(contents, map);
