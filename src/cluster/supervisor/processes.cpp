@@ -95,13 +95,23 @@ std::optional<std::string> node_name_of(int pid, const std::filesystem::path& di
   return std::nullopt;
 }
 
-// By pid: this directory's nodes, and those of `names` that only their locks show.
-std::map<int, std::string> local_processes(const Roster& roster,
-                                           const std::vector<std::string>& names) {
-  std::map<int, std::string> found;
+// Those of this directory's nodes. It asks after every process of the machine.
+std::vector<int> search_for_nodes(const Roster& roster) {
+  std::vector<int> pids;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const int pid = std::atoi(entry.path().filename().c_str());
-    if (pid <= 0 || pid == ::getpid()) continue;
+    if (pid > 0 && pid != ::getpid() && node_name_of(pid, roster.directory().path()))
+      pids.push_back(pid);
+  }
+  return pids;
+}
+
+// By pid: those of `pids` that still are this directory's nodes, and those of `names` that only
+// their locks show.
+std::map<int, std::string> local_processes(const Roster& roster, const std::vector<int>& pids,
+                                           const std::vector<std::string>& names) {
+  std::map<int, std::string> found;
+  for (const int pid : pids) {
     if (auto name = node_name_of(pid, roster.directory().path())) found[pid] = std::move(*name);
   }
   for (const std::string& name : names) {
@@ -193,7 +203,8 @@ std::set<std::string> local_nodes(const Roster& roster) {
   std::vector<std::string> names;
   for (const NodeSpec& spec : roster.specs()) names.push_back(spec.name);
   std::set<std::string> running;
-  for (const auto& [pid, name] : local_processes(roster, names)) running.insert(name);
+  for (const auto& [pid, name] : local_processes(roster, search_for_nodes(roster), names))
+    running.insert(name);
   return running;
 }
 
@@ -216,16 +227,22 @@ static void stop_and_await(const Roster& roster, const std::map<int, std::string
   }
 }
 
-void stop_processes(const Roster& roster, const std::vector<std::string>& names) {
-  std::map<int, std::string> found = local_processes(roster, names);
+static void stop_among(const Roster& roster, const std::vector<int>& pids,
+                       const std::vector<std::string>& names) {
+  std::map<int, std::string> found = local_processes(roster, pids, names);
   std::erase_if(found, [&](const auto& each) { return !std::ranges::count(names, each.second); });
   stop_and_await(roster, found);
+}
+
+void stop_processes(const Roster& roster, const std::vector<std::string>& names) {
+  stop_among(roster, search_for_nodes(roster), names);
 }
 
 void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs) {
   std::map<Role, std::vector<std::string>> names;
   for (const NodeSpec& spec : specs) names[spec.role].push_back(spec.name);
-  for (const auto& [role, of_role] : names) stop_processes(roster, of_role);
+  const std::vector<int> pids = search_for_nodes(roster);
+  for (const auto& [role, of_role] : names) stop_among(roster, pids, of_role);
 }
 
 Restarter::Restarter(const study::StudyDirectory& directory, const Roster& roster)
