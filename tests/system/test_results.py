@@ -168,6 +168,22 @@ def test_variables_that_are_read_whole_in_turn_share_their_requests(
             maps[name].values[...] = -1  # which must change no other
 
 
+def test_an_export_of_one_step_is_judged_by_that_step(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"count": 60}}).up()
+    play(cluster, range(60))
+    bounds, viewer = quorra.open(cluster.dir).depth_rank_error.values, Viewer(cluster)
+    for step in range(4):
+        judged = viewer.json(f"/v1/accuracy?step={step}")
+        depth = judged["fields"]["depth"]
+        assert depth["series"] == 1000
+        worst = [one["bound"]["worst"] for one in depth["percentiles"]]
+        np.testing.assert_allclose(worst, bounds[:, step].max(axis=1), 1e-6)
+    cluster.quorra("export", cluster.home / "last.nc", "--step=3")
+    with xarray.open_dataset(cluster.home / "last.nc") as saved:
+        assert saved.stated_error == judged["statement"] and "step 3)" in saved.stated_error
+    assert viewer.request("/v1/accuracy?step=4")[0] == 400
+
+
 def test_dataset_stays_on_its_epoch_through_checkpoints_and_a_new_leader(
     make_cluster: MakeCluster,
 ) -> None:

@@ -223,7 +223,14 @@ void fetch_maps(const study::StudyDirectory& directory, const Contents& contents
 nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents,
                               const Hurry& hurry) {
   const StudyInfo study_info(contents.whole_study, directory.layout(), directory);
-  const std::string target = fmt::format("/v1/accuracy?epoch={}", contents.epoch);
+  std::string target = fmt::format("/v1/accuracy?epoch={}", contents.epoch);
+  // Judging every step takes far longer than fetching one. A report is about them all.
+  const auto has_steps = [&](const study::Field& field) {
+    return std::ranges::find(contents.study.fields, field.name, &study::Field::name)->steps > 1;
+  };
+  if (contents.only_step && !contents.options.with_errors &&
+      std::ranges::any_of(contents.fields, has_steps))
+    target += fmt::format("&step={}", *contents.only_step);
   return read_answer(target, text_of(BlockSource(directory, study_info, hurry).get(target).view()));
 }
 

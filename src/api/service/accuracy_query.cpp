@@ -119,8 +119,14 @@ class AccuracyQuery final : public Query {
       : study_(study_info.latest()),
         layout_(study_info.layout),
         stride_(call.number("stride", UINT32_MAX).value_or(1)),
+        only_step_(call.number("step", UINT32_MAX)),
         summaries_(layout_.fields.size()) {
     if (stride_ == 0) throw http::Error(400, "a stride of 0 examines nothing. Use 1 or more.");
+    const uint32_t steps = std::ranges::max(layout_.fields, {}, &study::Field::steps).steps;
+    if (only_step_ >= steps) {
+      throw http::Error(400, fmt::format("there is no step {}. Choose one from 0 to {}.",
+                                         *only_step_, steps - 1));
+    }
   }
 
   size_t memory(const Snapshot&) const override {
@@ -141,7 +147,7 @@ class AccuracyQuery final : public Query {
         const uint32_t field = layout_.field_of(slab);
         const double scattered = std::fmod(
             (double(shard) * layout_.fields[field].steps + step) * std::numbers::phi, 1.0);
-        if (cells == 0 || scattered >= shares[field]) continue;
+        if (cells == 0 || scattered >= shares[field] || is_passed_over(field, step)) continue;
         const uint64_t series = cells / stride_ + estimator::kTileCells;
         if (parts.empty() || parts.back().shard != shard || parts.back().field != field ||
             parts.back().steps.size() * series >= kSeriesInPart) {
@@ -187,6 +193,12 @@ class AccuracyQuery final : public Query {
  private:
   std::optional<estimator::ErrorInUnits> error_in_units(size_t field) const {
     return study::guarantee_of(layout_, layout_.fields[field]).in_units;
+  }
+
+  // A field with an error in units has too few sampled series at one step.
+  bool is_passed_over(uint32_t field, uint32_t step) const {
+    return only_step_ && step != only_step_ && layout_.fields[field].steps > 1 &&
+           !error_in_units(field);
   }
 
   // Those that are examined.
@@ -275,6 +287,7 @@ class AccuracyQuery final : public Query {
   const std::shared_ptr<const study::Study> study_;
   const study::Layout& layout_;
   const uint32_t stride_;
+  const std::optional<uint64_t> only_step_;
   std::vector<estimator::AccuracySummary> summaries_;
   std::vector<uint32_t> fields_;  // of each of a scenario's parts
   std::string weights_statement_;

@@ -90,7 +90,7 @@ const std::vector<Route> kRoutes = {
      {"statistics", "planes", "steps", "cells", "box", "manifest", "format", "epoch", "scenario",
       "compare_with", "weights", "weights_digest", "uncounted_runs"},
      answer_query<map_query>},
-    {"GET", "/v1/accuracy", {"stride", "epoch"}, answer_query<accuracy_query>},
+    {"GET", "/v1/accuracy", {"stride", "step", "epoch"}, answer_query<accuracy_query>},
     {"GET",
      "/v1/gauges/",
      {"cell", "gauges", "steps", "percentiles", "values", "manifest", "epoch", "scenario",
