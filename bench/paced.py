@@ -1,8 +1,9 @@
 """Values for each CPU-second of the whole server, over a study in which one run ends each second.
 
-A quick trial: --cells 100000 --concurrency 30 --windows 100 --window-s 20 --no-pin
+A quick trial: --runs 200 --cells 100000 --concurrency 30 --windows 100 --window-s 20 --no-pin
 """
 
+import os
 import threading
 import time
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ from support.cluster import wait_until
 
 _WARM_UP = 40  # runs, which hold the estimator's own warm-up and what ends it
 _IDLE_S = 10
+_MEASURABLE_S = 1  # of processor time, beside what idle ranks spend meanwhile
 # Runs foretell their ends from their last steps, which must therefore not be hurried ones.
 _LEAD_IN_S = 3 * STRETCH
 
@@ -32,10 +34,6 @@ class Paced(Workload):
     sink: bool = True
 
 
-class _Dismissed(Exception):
-    pass
-
-
 class _Solvers:
     """Each run in flight is a thread of this process."""
 
@@ -44,15 +42,11 @@ class _Solvers:
         self.ack_times: list[float] = []
         self._study = study
         self._cell_ids = np.arange(study.workload.cells)
-        self._threads: list[tuple[threading.Thread, threading.Semaphore]] = []
         self._failure = ""
-        self._dismissed = False
 
     def start(self, run: int) -> threading.Semaphore:
         cue = threading.Semaphore(0)
-        thread = threading.Thread(target=self._solve, args=[run, cue], daemon=True)
-        self._threads.append((thread, cue))
-        thread.start()
+        threading.Thread(target=self._solve, args=[run, cue], daemon=True).start()
         return cue
 
     def counted(self) -> int:
@@ -60,28 +54,16 @@ class _Solvers:
             raise WrongAnswer(self._failure)
         return len(self.acknowledged)
 
-    def dismiss(self) -> None:
-        """The runs in flight abandon their attempts."""
-        self._dismissed = True
-        for _, cue in self._threads:
-            cue.release()
-        for thread, _ in self._threads:
-            thread.join()
-
     def _solve(self, run: int, cue: threading.Semaphore) -> None:
         try:
             with quorra.attach(self._cell_ids, dir=self._study.cluster.dir, run=run) as attempt:
                 for step, values in enumerate(steps_of(self._study.workload.ensemble, run, cue)):
-                    if self._dismissed:
-                        raise _Dismissed
                     began = time.monotonic()
                     attempt.send("depth", step, values)
             self.ack_times.append(time.monotonic() - began)
             self.acknowledged.append(run)
         except quorra.QuorraError as error:
             self._failure = f"run {run} was lost, though nothing failed: {error}"
-        except _Dismissed:
-            pass
 
 
 @dataclass(frozen=True)
@@ -126,11 +108,25 @@ def _weights(windows: list[Figures], runs: int) -> list[float]:
     return [share / runs for share in [warm_up, *shares]]
 
 
+def _await_checkpoints(study: Study) -> None:
+    """At the real pace a log is counted when it falls due. A hurried rank would let it grow to
+    twice the length, and so write fewer checkpoints than a real study does."""
+
+    def has_no_draft() -> bool:
+        names = (name for _, _, names in os.walk(study.cluster.dir) for name in names)
+        return not any(name.endswith("new.checkpoint") for name in names)
+
+    wait_until(has_no_draft, "the checkpoints that are due", 600)
+
+
 def _play(study: Study, workload: Paced, solvers: _Solvers) -> tuple[list[Figures], Figures]:
     openings = [int(opening) for opening in workload.windows.split(",") if opening]
     assert all(each % STRETCH == 0 for each in [*openings, workload.window_s])
     size = workload.runs, workload.steps, workload.concurrency, workload.seed
     timetable = Timetable(*size, solvers.start, solvers.counted)
+
+    def hurry_to(second: int) -> None:
+        timetable.hurry_to(second, rest=lambda: _await_checkpoints(study))
 
     def read() -> _Reading:
         checkpoints = study.meter.rank_cpu_s_by_thread().get("checkpoint", 0)
@@ -146,18 +142,29 @@ def _play(study: Study, workload: Paced, solvers: _Solvers) -> tuple[list[Figure
     windows = [_window(start, warm, solvers, _WARM_UP)]
     for opening in [_WARM_UP, *openings]:
         if opening > before.runs + _LEAD_IN_S + STRETCH:
-            timetable.hurry_to(opening - _LEAD_IN_S)
+            hurry_to(opening - _LEAD_IN_S)
         if opening > _WARM_UP:
             timetable.pace_to(opening)
             before = read()
         timetable.pace_to(opening + workload.window_s)
         windows.append(_window(before, after := read(), solvers, workload.window_s))
         before = after
+    hurry_to(workload.runs)
+    ended = read()
+    study.wait_until_idle()  # by when a binned field's last logs have been counted
+    after = read()
+    closing_s = after.cpu_s["rank"] - ended.cpu_s["rank"]
+    counting_s = after.checkpoint_cpu_s - ended.checkpoint_cpu_s
+    values = after.runs * workload.values_per_run
     received = after.totals["bytes_received"] - warm.totals["bytes_received"]
     return windows, {
         "wire_bytes_per_value": received / ((after.runs - warm.runs) * workload.values_per_run),
         "checkpoints_per_run": after.totals["checkpoints"] / after.runs,
-        "checkpoint_cpu_s_per_run": after.checkpoint_cpu_s / after.runs,
+        "checkpoint_cpu_s_per_run": ended.checkpoint_cpu_s / after.runs,
+        "closing_cpu_s_per_run": closing_s / after.runs,
+        # Other threads send, receive and delete checkpoints. At the close they do nothing else.
+        "checkpoint_overhead": closing_s / counting_s if counting_s > _MEASURABLE_S else 1,
+        "hurried_values_per_server_cpu_s": values / sum(after.cpu_s.values()),
     }
 
 
@@ -179,8 +186,6 @@ def _time_quorra(workload: Paced) -> Figures:
     with Study(workload, changes, show_progress=False) as study:
         solvers = _Solvers(study)
         windows, figures = _play(study, workload, solvers)
-        solvers.dismiss()
-        study.wait_until_idle()
         idle = _cores_over(study, _IDLE_S)
         peak_bytes = max(use.peak_bytes for use in study.meter.usages("rank"))
         checked = study.check(solvers.acknowledged)
@@ -191,20 +196,24 @@ def _time_quorra(workload: Paced) -> Figures:
         for role in idle
     }
     # A window has only a few checkpoints, by chance, and they are half of a binned field's cost.
+    # So the whole study's take their place, and the work that was left at its end is added.
     in_windows = np.dot(weights, [window["checkpoint_cpu_s_per_run"] for window in windows])
-    cores["rank"] += figures["checkpoint_cpu_s_per_run"] - float(in_windows)
+    missed = figures["checkpoint_cpu_s_per_run"] - float(in_windows)
+    cores["rank"] += missed * figures["checkpoint_overhead"] + figures["closing_cpu_s_per_run"]
     acks = [solvers.ack_times[slice(*window["runs"])] for window in windows]
     return {
         "windows": [{**window, "weight": weight} for window, weight in zip(windows, weights)],
         **checked,
         "cores": cores,
         "idle_cores_by_role": idle,
+        "checkpoint_cpu_s_per_run_in_windows": float(in_windows),
         **figures,
         "kept_pace": all(window["kept_pace"] for window in windows),
         "values_per_server_cpu_s": workload.values_per_run / sum(cores.values()),
         "coordination_cores": sum(cores.values()) - cores["rank"],
         "idle_cores": sum(idle.values()),
         "rank_peak_bytes": peak_bytes,
+        "disk_peak_bytes": study.meter.disk_peak_bytes,
         "ack_p99_s": _weighted_p99(acks, weights),
     }
 

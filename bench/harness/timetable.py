@@ -57,11 +57,17 @@ class Timetable:
         self._next = self._ended = 0
         self._zero = 0.0  # when, at the real pace, the clock would have read 0
 
-    def hurry_to(self, second: float) -> None:
-        """Returns when the server has counted every run that ends before then."""
+    def hurry_to(self, second: float, rest: Callable[[], None] = lambda: None) -> None:
+        """Returns when the server has counted every run that ends before then. After each stretch
+        it calls `rest`, which may wait for work that the server would have had time for."""
+        rested = self._ended
         for _ in self._play_until(second):
+            if self._ended >= rested + STRETCH:
+                rested = self._ended
+                rest()
             self._await_counted(self._ended - _MOST_UNACKNOWLEDGED)
         self._await_counted(self._ended)
+        rest()
         self.resume_at(second)
 
     def resume_at(self, second: float) -> None:
