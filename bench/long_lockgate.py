@@ -1,7 +1,7 @@
 """Ten times Lockgate's runs, on a narrow share of its cells, to show which costs grow with them.
 
-After each of --rounds, it reads a step that nobody has read. It then kills every server, starts them
-with nothing cached, and times the next run's acknowledgment."""
+After each of --rounds, it reads a step that nobody has read. It then kills every server, starts
+them with nothing cached, and times the next run's acknowledgment."""
 
 import time
 from dataclasses import dataclass

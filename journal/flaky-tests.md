@@ -98,3 +98,16 @@ is proposed. Proposals stop just as early as before, so a rank still passes its 
 
 The page's test of sensitivity expected a margin below 2%, and once read 2.0%. Eight threads sent its 64 runs, and the estimate depends on the
 order in which they count: four shuffles gave 1.884% to 1.906%, and the page rounds a margin up. The runs now count in order, which gave 1.890% in both trials.
+
+## Three failures in one run under load
+
+- **A launcher outran the test that meant to kill it.** The test killed `quorra run`, asked for the launcher's process id, and killed
+  that. In between, the launcher saw that the command had died, and rightly gave up both runs: their logs said "the study was stopped".
+  The test now pauses the launcher first, as `test_one_model.py` already did.
+- **`cp -a` of a running study met a file that had just been renamed.** It was the draft of a coordinator's mark. Seven more copies of a
+  running study's files also had to succeed outright. They now use `tests/support/backups.py`, which accepts only the complaint that a
+  file changed during the copy.
+- **`quorra plan` counted too many inodes.** A crowded folder above the study, such as `/tmp`, gets one dead end with a name for each
+  entry. The plan counted two inodes for each such folder, and said 1,438 for two trees of 240. So the test failed whenever `/tmp` had more
+  than 32 entries, or pytest's own folder more than 256. The plan and the tree now ask the same function. The test makes such a crowd
+  itself, and measures the attempt's own tree, since a spare may be in the making beside it.
