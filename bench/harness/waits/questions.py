@@ -36,4 +36,4 @@ def time_questions(watch: Stopwatch, home: Path, solver: Path, shape: Shape) -> 
         if time_export(watch, study, "export_at", file, f"--at={points}"):
             with open(file) as table:
                 highest = np.array([row["max"] for row in csv.DictReader(table)], "f4")
-            require_equal("the points' highest values", highest, sent.max(axis=0).T.ravel())
+            require_equal("the points' highest values", highest, sent.max(axis=0).ravel())
