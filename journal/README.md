@@ -183,6 +183,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.
 - [Lockgate with its stated error](lockgate-with-error.md): two rehearsals, a try that stalled, and the whole study.
+- [Lockgate on three servers](three-servers.md): its pace on three machines, the loss of one, 3 to 24 servers, and ten times the runs.
 - [Where the time goes](where-the-time-goes.md): Lockgate to within a centimetre, at its true pace and as fast as it will go.
 - [Shedding that fed itself](shedding-storm.md): after every rank restarted under a crowd.
 - [The checks before 0.5.0](release-checks.md): fresh seeds, scenarios, sanitizers and scale, with what still fails.

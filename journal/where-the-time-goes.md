@@ -77,4 +77,4 @@ Of the ranks' 7.0 ns a value up to 90%, the loop took 2.6, counting 2.1, viewers
 3. **The network costs more than the arithmetic.** The ranks' processes took 27% of their machines' cores, and everything else took 32%, which we suppose is chiefly the tunnel. Mending the first two points should cut the solvers' bytes by half, and the servers' by about a third.
 4. **A first map reads its whole chain in the log.** At the true pace that made viewers half of the servers' cost, and made the slowest maps take 25 s.
 
-Neither trial says what three large servers would do. Their loops would each carry fifteen times as much.
+[Saturation](saturation.md) has since mended the first two points. [Three servers](three-servers.md) have a table of their own, and what stands in the way there.
