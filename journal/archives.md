@@ -22,3 +22,14 @@ The first version copied the archive's `warning` into each export. A map of one 
 
 The modules go into the file as they are, in an import map of `data:` addresses, so the build needs no bundler. An import map does not reach a worker, so this page cuts its mesh on its own thread.
 All that comes from the user is deflated and in base 64, so no text of theirs is ever in the markup.
+
+## Speed
+
+From `scripts/bench single-runs`: the ranges of three turns, in seconds, on three cores of a busy machine. The lines of xarray and GDAL are a process of their own too, and check no seal.
+
+| | An archive of 1.1 MB | xarray | Of 413 MB, mostly kept values | xarray |
+|---|---|---|---|---|
+| One map as a GeoTIFF | 0.03 to 0.05 | 0.55 to 0.59 | 0.18 to 0.20 | 0.71 to 0.79 |
+| Every map as a page | 0.04 | | 0.21 to 0.22 | |
+
+Those pages took 163 kB and 580 kB. The archives were in the page cache: from a disk, checking the seal takes as long as reading the whole file.

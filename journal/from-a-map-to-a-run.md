@@ -42,6 +42,19 @@ It raised no false alarm on those data. On five made-up heavy tails, among them 
 The unit test then failed at 4.4% false alarms, with 20 runs and an index of 0.7. The mild half of the runs are all about equally far from the median, and their narrow gaps were taken for the tail's.
 Distances now use only their top quarter.
 
+## Speed
+
+`scripts/bench single-runs` takes turns with the lines of xarray that each answer replaces, and checks that they agree. These are the ranges of three turns, in seconds,
+with the servers and the client on three cores of a busy machine.
+
+| | 100 runs of 2,000 cells | xarray | 1,000 runs of 100,000 cells | xarray |
+|---|---|---|---|---|
+| The map `max_run`, as a GeoTIFF | 0.10 to 0.11 | 0.23 to 0.31 | 0.19 to 0.32 | 2.4 to 5.3 |
+| The nearest run | 0.14 to 0.20 | 0.39 to 0.54 | 2.0 to 2.2 | 1.3 to 2.9 |
+
+The nearest run is no faster than xarray on the large study, though it holds only a few blocks of the values at once. It takes them as a file would, with the dry ones written out, which is a quarter of its time.
+Adding up only the wet values would spare that, and was not tried. The report's survey added 0.1 and 0.9 s to two exports of that study, of 4.0 s each.
+
 ## Replay
 
 | Option | Verdict |
