@@ -66,6 +66,7 @@ class CoordinatorNode : public Coordinator {
   Health health() const override {
     Health health{.leader = election_.leader(),
                   .coordinators = election_.coordinators(),
+                  .expected_coordinators = config_.coordinators,
                   .published = witness_.published()};
     if (leader_) {
       leader_->describe(health);

@@ -80,6 +80,7 @@ struct Health {
   std::string waiting_for;  // why answers or commits are held up, and the remedy; or empty
   std::optional<protocol::NodeCard> leader;
   std::vector<protocol::NodeCard> coordinators;
+  size_t expected_coordinators = 0;  // as in CoordinatorConfig
   uint64_t published = 0;  // the published ledger's index; for a standby, the highest it has seen
   // The rest is known only when leading.
   bool serving = false;

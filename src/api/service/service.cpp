@@ -190,6 +190,12 @@ http::Error unauthorized(const ApiAccess& access, const std::string& instance) {
   return error;
 }
 
+http::Error bad_link(int status, const std::string& fault) {
+  http::Error error(status, fault + " Copy the whole link that `quorra status` prints.");
+  error.is_plain = true;
+  return error;
+}
+
 }  // namespace
 
 class QueryService::Router {
@@ -234,7 +240,10 @@ class QueryService::Router {
     if (request.path.starts_with(kViewPrefix)) {
       const std::string rest = request.path.substr(kViewPrefix.size());
       const auto [token, path] = http::cut(rest, '/');
-      if (token == rest) throw http::Error(404, "the link lacks its last slash. Add one.");
+      if (token == rest) throw bad_link(404, "This link is cut short, or lacks its last slash.");
+      if (path.empty() && !same_token(token, viewer_token_) &&
+          !same_token(token, credentials_.secret))
+        throw bad_link(401, "This link is cut short, or is that of another study.");
       request.bearer = token;
       request.path = "/" + std::string(path);
       accept_signature(request);

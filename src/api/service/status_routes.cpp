@@ -235,6 +235,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
           {"slow_runs", slow_runs_json(health)},
+          {"expected_coordinators", health.expected_coordinators},
           {"nodes", nodes_json(health)}};
 }
 

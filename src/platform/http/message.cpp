@@ -30,6 +30,7 @@ std::string percent_decoded(std::string_view text) {
 }  // namespace
 
 Response Error::response() const {
+  if (is_plain) return {status, "text/plain; charset=utf-8", std::string(what()) + "\n"};
   nlohmann::json body = details;
   body["error"] = what();
   return {.status = status, .text = json_text(body) + "\n"};

@@ -62,6 +62,7 @@ class Error : public std::runtime_error {
 
   int status;
   std::map<std::string, std::string> details;  // more members for the body
+  bool is_plain = false;  // the body is just the message, for someone who has opened a link
 };
 
 // Never throws: bytes that are not UTF-8, as in a solver's last words, are replaced.

@@ -248,6 +248,9 @@ export const QUANTITIES = {
     inUnits: [3, 4],
     countsRuns: true,
     value: (i, [chance]) => 100 * chance[i],
+    // Zero is above a negative threshold, so such a cell has a chance like any other.
+    kind: (i, [chance, , , , max], usual, { choice, field }) =>
+      choice.threshold < 0 && chance[i] > 0 && !isDry(field, max[i]) ? KIND.ordinary : usual,
     remark: (i, [, lower, upper]) =>
       `guaranteed ${lowerBound(100 * lower[i], 3)} to ${upperBound(100 * upper[i], 3)} %`,
     caveat: chanceCaveat,

@@ -14,7 +14,8 @@ export class ServersPanel {
     this.#api = api;
   }
 
-  show({ nodes, serving, fully_replicated, checking, weakness, one_disk, late_shards }) {
+  show(status) {
+    const { nodes, serving, fully_replicated, checking, weakness, one_disk, late_shards } = status;
     const ranks = nodes.filter(({ role }) => role === "rank");
     const folded = new Map(ranks.map(({ name, stats }) => [name, stats.values_folded]));
     const time = performance.now();
@@ -32,9 +33,16 @@ export class ServersPanel {
     for (const node of this.#coordinators.values()) node.state = serving ? "absent" : "unknown";
     for (const node of nodes.filter(({ role }) => role === "coordinator"))
       this.#coordinators.set(node.name, { ...node });
+    // The status does not name one that went before this page was opened.
+    const length = serving ? status.expected_coordinators - this.#coordinators.size : 0;
+    const unseen = Array.from({ length }, () => ({
+      name: "coordinator",
+      host: "",
+      state: "absent",
+    }));
     const rows = [
       ...troubledFirst.map((rank) => this.#rankRow(rank)),
-      ...Array.from(this.#coordinators.values(), (node) => this.#coordinatorRow(node)),
+      ...[...this.#coordinators.values(), ...unseen].map((node) => this.#coordinatorRow(node)),
     ];
     const headings = ["Node", "State", "Shards + copies", "Values/s", "Staging", "Disk"];
     fill(byId("server-list"), table(headings, rows));
