@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <numeric>
 
 #include "platform/os/files.h"
 #include "study/config/weight_keys.h"
@@ -18,19 +19,57 @@ using Kind = Distribution::Kind;
 
 constexpr double kLeastMass = 1e-9;
 
+// Probabilities are often written with few digits, as 0.33 is.
+constexpr double kSlackInSum = 0.0101;
+
+void read_discrete(TomlTable& table, Distribution& law) {
+  law.values = table.plain_values("values");
+  std::vector<double> shares(law.values.size(), 1.0 / double(law.values.size()));
+  table.get("probabilities", shares);
+  table.finish({"values"});
+  const std::set<std::string> distinct(law.values.begin(), law.values.end());
+  if (distinct.empty() || distinct.size() < law.values.size() || distinct.contains(""))
+    table.refuse("values", "must list each value once, as in [\"piping\", \"overtopping\"].");
+  if (shares.size() != law.values.size()) {
+    table.refuse("probabilities", fmt::format("has {} numbers, but there are {} values.",
+                                              shares.size(), law.values.size()));
+  }
+  std::partial_sum(shares.begin(), shares.end(), std::back_inserter(law.cumulative));
+  const double sum = law.cumulative.back();
+  if (!(std::abs(sum - 1) <= kSlackInSum) || std::ranges::min(shares) < 0) {
+    table.refuse(
+        "probabilities",
+        fmt::format("must add up to 1, and none may be negative. Their sum is {:g}.", sum));
+  }
+  for (double& share : law.cumulative) share /= sum;
+}
+
+void read_beta(TomlTable& table, Distribution& law) {
+  table.get("alpha", law.shape);
+  table.get("beta", law.second_shape);
+  table.finish({"alpha", "beta", "min", "max"});
+  for (const auto& [key, shape] : {std::pair("alpha", law.shape), {"beta", law.second_shape}}) {
+    if (!(shape >= 0.01 && shape <= 1e4)) table.refuse(key, "must be from 0.01 to 10,000.");
+  }
+}
+
 Distribution read_distribution(TomlTable table) {
   Distribution law;
   const std::vector<std::string> names = {"uniform",       "normal",     "lognormal",
-                                          "extreme-value", "triangular", "log-pearson-3"};
+                                          "extreme-value", "triangular", "log-pearson-3",
+                                          "beta",          "discrete"};
   if (!table.has("distribution")) {
     table.refuse("distribution",
                  fmt::format("is missing.\n  It is one of {}.", fmt::join(names, ", ")));
   }
   table.get_choice("distribution", law.kind, names);
+  if (law.kind == Kind::kDiscrete) return read_discrete(table, law), law;
   table.get("min", law.min);
   table.get("max", law.max);
   if (law.kind == Kind::kUniform) {
     table.finish({"min", "max"});
+  } else if (law.kind == Kind::kBeta) {
+    read_beta(table, law);
   } else if (law.kind == Kind::kTriangular) {
     table.get("mode", law.location);
     table.finish({"min", "mode", "max"});

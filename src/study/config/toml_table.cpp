@@ -66,7 +66,18 @@ std::vector<std::string> TomlTable::keys_as_written() {
 
 std::string TomlTable::plain_value(const std::string& key) {
   QUORRA_CHECK(has(key));
-  const auto node = table_[key];
+  return plain_text(key, table_.at(key));
+}
+
+std::vector<std::string> TomlTable::plain_values(const std::string& key) {
+  std::vector<std::string> values;
+  if (!has(key)) return values;
+  if (!is_list(key)) refuse_value(key, "a list");
+  for (const toml::node& item : *table_[key].as_array()) values.push_back(plain_text(key, item));
+  return values;
+}
+
+std::string TomlTable::plain_text(const std::string& key, const toml::node& node) const {
   if (node.is_string()) return node.value_or(std::string());
   if (node.is_boolean()) return fmt::to_string(node.value_or(false));
   if (node.is_integer()) return fmt::to_string(node.value_or(int64_t{0}));

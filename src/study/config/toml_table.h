@@ -27,6 +27,8 @@ class TomlTable {
   std::vector<std::string> keys_as_written();
   // A number, a text, true or false, as a solver would be given it. The key must be there.
   std::string plain_value(const std::string& key);
+  // Likewise, for each item of a list.
+  std::vector<std::string> plain_values(const std::string& key);
   // Empty if absent.
   TomlTable subtable(const std::string& key);
 
@@ -56,6 +58,7 @@ class TomlTable {
   [[noreturn]] void refuse(const std::string& key, const std::string& complaint) const;
 
  private:
+  std::string plain_text(const std::string& key, const toml::node& node) const;
   int64_t whole_number(const std::string& key, int64_t least, int64_t most) const;
   size_t choice(const std::string& key, const std::vector<std::string>& choices);
   template <class T>

@@ -136,6 +136,13 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
   }
   std::vector<std::vector<double>> shares;
   for (const Parameter& parameter : design.parameters) {
+    if (const std::vector<std::string>& values = parameter.distribution.values; !values.empty()) {
+      TableRows column;
+      for (const std::string& value : values) column.add(value), column.end_row();
+      table.types.resize(design.given.names.size() + settings.names.size() + shares.size(),
+                         ColumnType::kReal);
+      table.types.push_back(narrowest_type(column, 0));
+    }
     shares.push_back(draw_shares(design.sampling, design.seed, parameter.name, shares.size(),
                                  planned_runs, design.scenarios.draws(count)));
   }
@@ -146,12 +153,8 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
       table.rows.add(design.given.rows[run][column]);
     for (size_t column = 0; column < settings.names.size(); ++column)
       table.rows.add(settings.rows[design.scenarios.of(run)][column]);
-    for (size_t index = 0; index < shares.size(); ++index) {
-      // Twelve digits: more than any input is known to, and the same from every maths library.
-      const double value =
-          design.parameters[index].distribution.quantile(shares[index][draws[run]]);
-      table.rows.add(fmt::format("{:.12g}", value));
-    }
+    for (size_t index = 0; index < shares.size(); ++index)
+      table.rows.add(design.parameters[index].distribution.text_at(shares[index][draws[run]]));
     table.rows.end_row();
   }
   return table;
@@ -179,6 +182,7 @@ size_t widest_row(const Design& design) {
   };
   size_t widest = 0;
   for (const auto& row : design.given.rows) widest = std::max(widest, width(row));
+  for (const Parameter& one : design.parameters) widest += width(one.distribution.values);
   return widest + width(design.given.names) +
          kDrawn * (design.parameters.size() + design.settings.names.size());
 }

@@ -1,8 +1,11 @@
 #include "study/sampling/distribution.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/math/distributions/normal.hpp>
 #include <boost/math/distributions/triangular.hpp>
+#include <boost/math/special_functions/beta.hpp>
 #include <boost/math/special_functions/gamma.hpp>
 #include <cmath>
 
@@ -50,6 +53,10 @@ double unrestricted_cdf(const Distribution& law, double x) {
       return cdf(boost::math::triangular(law.min, law.location, law.max), x);
     case Kind::kLogPearson3:
       return x <= 0 ? 0 : pearson_cdf(law.shape, (std::log10(x) - law.location) / law.scale);
+    case Kind::kBeta:
+      return boost::math::ibeta(law.shape, law.second_shape, (x - law.min) / (law.max - law.min));
+    case Kind::kDiscrete:  // is never restricted
+      break;
   }
   return NAN;
 }
@@ -66,6 +73,10 @@ double unrestricted_quantile(const Distribution& law, double p) {
       return quantile(boost::math::triangular(law.min, law.location, law.max), p);
     case Kind::kLogPearson3:
       return std::pow(10, law.location + law.scale * pearson_quantile(law.shape, p));
+    case Kind::kBeta:
+      return std::lerp(law.min, law.max, boost::math::ibeta_inv(law.shape, law.second_shape, p));
+    case Kind::kDiscrete:
+      return double(std::ranges::lower_bound(law.cumulative, p) - law.cumulative.begin());
     case Kind::kExtremeValue:
       const double gumbel = -std::log(-std::log(p));
       return law.location +
@@ -83,6 +94,12 @@ double Distribution::mass() const {
 double Distribution::quantile(double p) const {
   const double inside = std::min(unrestricted_cdf(*this, min) + p * mass(), std::nextafter(1., 0.));
   return std::clamp(unrestricted_quantile(*this, inside), min, max);
+}
+
+// Twelve digits: more than any input is known to, and the same from every maths library.
+std::string Distribution::text_at(double p) const {
+  if (kind == Kind::kDiscrete) return values.at(size_t(quantile(p)));
+  return fmt::format("{:.12g}", quantile(p));
 }
 
 }  // namespace quorra::study

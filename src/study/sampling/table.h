@@ -23,7 +23,7 @@ ColumnType narrowest_type(const TableRows& rows, size_t column);
 struct ParameterTable {
   std::vector<std::string> names;
   TableRows rows;                 // rows[run][column]
-  std::vector<ColumnType> types;  // of the columns from a file; those after them are drawn
+  std::vector<ColumnType> types;  // of the first columns; those after them are drawn reals
 
   ColumnType type_of(size_t column) const {
     return column < types.size() ? types[column] : ColumnType::kReal;
