@@ -161,6 +161,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Later questions](later-questions.md): conditions, totals and buildings from kept values, with bounds for rounded ones.
 - [From a map back to a run](from-a-map-to-a-run.md): which run set a maximum, how to find one in feet without crying wolf, and replays.
 - [An archive that can be opened](archives.md): what `maps.nc` records of its study, and a page that needs no server.
+- [Statistics that depend on how the runs were drawn](statistics-of-designs.md): a stratified interval, total indices, annual maxima and arrows.
 - [Weights](weights.md): applied when a map is read, and why a withdrawn run's rate is missing.
 
 ## Knowing that it works

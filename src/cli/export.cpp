@@ -168,6 +168,14 @@ void add_question_options(CLI::App& app, api::Question& question, CLI::Option* f
                "Also FIELD_min_run and FIELD_max_run: which run has each")
       ->needs(file)
       ->group("Questions about kept fields");
+  add("--annual-maxima", question.annual_maxima, "COLUMN",
+      "Take the worst event of each year, which this column names")
+      ->excludes("--which-run", "--nearest");
+  app.add_flag("--saltelli", question.saltelli,
+               "Also total Sobol' indices, if design.table is a Saltelli design")
+      ->needs(file)
+      ->excludes("--where", "--annual-maxima")
+      ->group("Questions about kept fields");
 }
 
 Command::Action define_export(CLI::App& app) {

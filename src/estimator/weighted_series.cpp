@@ -12,15 +12,7 @@ using Kind = Statistic::Kind;
 // A sum that is this close to 1/T reaches it, since tables give their rates to a few digits.
 constexpr double kRateSlack = 1e-6;
 constexpr size_t kKeysInBucket = 2;
-constexpr double kDeviations = 1.959963984540054;
-static_assert(kConfidence == 0.95);
-
-// Fay and Feuer's limit for a sum of weights, by Wilson and Hilferty's approximation to the gamma.
-double gamma_limit(double sum, double squares, double deviations) {
-  const double ninth = squares / (9 * sum * sum);
-  const double root = std::max(1 - ninth + deviations * std::sqrt(ninth), 0.0);
-  return sum * root * root * root;
-}
+static_assert(kConfidence == 0.95);  // as kDeviations
 
 // As target_rank(). Weights such as 0.1 were rounded, which must not decide a tie.
 Weight target_weight(double percentile, Weight all, uint32_t runs) {
@@ -59,13 +51,16 @@ WeightedSeries<Real>::WeightedSeries(const MapQuestion& question, const Weightin
     counted_ += weight, squares_ += double(weight) * double(weight);
   runs_with_weight_ = ascending.size();
   if (!ascending.empty()) lightest_ = ascending.front(), heaviest_ = ascending.back();
+  if (const ByteView strata = bytes_of(weighting.strata.view());
+      wants_confidence_ && !strata.empty())
+    strata_.emplace(decode<std::vector<uint32_t>>(strata), weights_);
 }
 
 template <class Real>
 void WeightedSeries<Real>::assign(std::span<const Wet> wet, Key dry, double moved) {
   QUORRA_CHECK(wet.size() <= runs_with_weight_);
   wet_ = wet, dry_ = dry, moved_ = moved;
-  sorted_.clear(), moments_.reset();
+  sorted_.clear(), moments_.reset(), strata_have_series_ = false;
   Key low = wet.empty() ? dry : wet[0].key, high = low;
   for (const Wet& value : wet) low = std::min(low, value.key), high = std::max(high, value.key);
   low_ = low, high_ = high;
@@ -195,6 +190,7 @@ auto WeightedSeries<Real>::level(double period) -> Figures {
 // the mild end of the interval, and the severe one.
 template <class Real>
 std::pair<Real, Real> WeightedSeries<Real>::confidence(double weight) {
+  if (strata_) return stratified_confidence(*strata_, weight);
   if (sorted_.empty()) {
     for (const Wet& value : wet_) sorted_.emplace_back(value.key, weights_[value.run]);
     if (dry_weight_ > 0) sorted_.emplace_back(dry_, 0);
@@ -219,6 +215,19 @@ std::pair<Real, Real> WeightedSeries<Real>::confidence(double weight) {
     if (gamma_limit(sum, squares, -kDeviations) >= weight) return {to_value<Real>(key), severe};
   }
   return {-unbounded, severe};
+}
+
+template <class Real>
+std::pair<Real, Real> WeightedSeries<Real>::stratified_confidence(StratifiedLevel& strata,
+                                                                  double weight) {
+  const double sign = from_below_ ? -1 : 1;
+  if (!std::exchange(strata_have_series_, true)) {
+    events_.clear();
+    for (const auto [key, run] : wet_) events_.push_back({sign * to_value<Real>(key), run});
+    strata.assign(events_, sign * to_value<Real>(dry_), std::numeric_limits<Real>::max());
+  }
+  const auto [mild, severe] = strata.interval(weight, double(missing_));
+  return {Real(sign * mild), Real(sign * severe)};
 }
 
 // The sums are of long doubles, which no power of a double overflows.

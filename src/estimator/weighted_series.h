@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "estimator/rate_limits.h"
 #include "estimator/statistic_plan.h"
-#include "estimator/weighting.h"
 
 namespace quorra::estimator {
 
@@ -56,6 +56,7 @@ class WeightedSeries {
   Figures exceedance(const Statistic& statistic) const;
   Figures level(double period);
   std::pair<Real, Real> confidence(double weight);
+  std::pair<Real, Real> stratified_confidence(StratifiedLevel& strata, double weight);
   Figures moment(Statistic::Kind kind);
   Moments find_moments() const;
 
@@ -79,6 +80,9 @@ class WeightedSeries {
   std::vector<std::pair<Key, Weight>> bucket_;  // descending
   std::vector<std::pair<Key, Weight>> sorted_;  // the worst first
   std::optional<Moments> moments_;
+  std::optional<StratifiedLevel> strata_;
+  std::vector<StratifiedLevel::Event> events_;
+  bool strata_have_series_ = false;
 };
 
 }  // namespace quorra::estimator

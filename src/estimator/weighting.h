@@ -29,7 +29,8 @@ struct Weighting {
   // Unless it is empty, the maps are of changes. It is an encoded list of partners: see pairing.h.
   SharedText partners;
   Side side = Side::kHigh;
-  QUORRA_FIELDS(packed, missing, exponent, partners, side)
+  SharedText strata;  // empty, or an encoded list with a number for each place
+  QUORRA_FIELDS(packed, missing, exponent, partners, side, strata)
 };
 
 }  // namespace quorra::estimator

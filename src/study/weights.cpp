@@ -4,6 +4,16 @@
 
 namespace quorra::study {
 
+std::string confidence_warning(const Weights& weights) {
+  const std::string usual =
+      "With weights, confidence intervals are approximate, and allow for the heaviest run to have "
+      "any value. They are wide, or have no limit, if it outweighs the others by far.";
+  if (weights.strata.empty()) return usual;
+  return usual +
+         " But those of return levels use the strata, and take it that a stratum whose events all "
+         "stay far from a level cannot reach it.";
+}
+
 std::string weights_statement(const Weights& weights, std::span<const Field> fields) {
   std::vector<std::string> sentences, unweighted, kept, others;
   for (const Field& field : fields) {

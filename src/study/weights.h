@@ -19,7 +19,8 @@ struct Weights {
   std::vector<RunId> withdrawn;            // ascending; from every kept field
   std::vector<std::string> low_is_worse;   // of `fields`
   QUORRA_FIELDS(sets, rates, fields, return_periods, withdrawn, low_is_worse)
-  std::string digest = "none";  // of those
+  std::vector<uint32_t> strata;  // empty, or a number for each of the table's runs
+  std::string digest = "none";   // of those
   bool in_design_table = false;
 
   bool empty() const { return sets.empty() && withdrawn.empty(); }
@@ -30,9 +31,8 @@ struct Weights {
   bool withdraw(RunId run) const { return std::ranges::binary_search(withdrawn, run); }
 };
 
-constexpr char kConfidenceWarning[] =
-    "With weights, confidence intervals are approximate, and allow for the heaviest run to have "
-    "any value. They are wide, or have no limit, if it outweighs the others by far.";
+// What the confidence intervals of weighted maps rest on.
+std::string confidence_warning(const Weights& weights);
 
 // Which fields' maps are weighted, and which lack the withdrawn runs. Empty if the weights are.
 std::string weights_statement(const Weights& weights, std::span<const Field> fields);

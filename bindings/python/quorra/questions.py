@@ -38,6 +38,8 @@ def ask(
     each_run: bool = False,
     which_run: bool = False,
     nearest: str = "",
+    saltelli: bool = False,
+    annual_maxima: str = "",
 ) -> xarray.Dataset:
     """Works out new maps, totals or figures for features, from the runs' kept values.
 
@@ -51,10 +53,11 @@ def ask(
     """
     from quorra._stopped import exported  # solvers import this package too
 
-    if not (where or expressions or totals or gauges or at or which_run or nearest):
+    asked = where, expressions, totals, gauges, at, which_run, nearest, saltelli, annual_maxima
+    if not any(asked):
         raise BadInput(
-            "ask() needs where, expressions, totals, gauges, at, which_run or nearest.\n"
-            "  Or use quorra.open."
+            "ask() needs where, expressions, totals, gauges, at, which_run, nearest, saltelli or "
+            "annual_maxima.\n  Or use quorra.open."
         )
     with tempfile.TemporaryDirectory(prefix="quorra-question-") as folder:
         files = {name: _saved(one, Path(folder, f"{name}.npy")) for name, one in data.items()}
@@ -68,6 +71,7 @@ def ask(
             "layer": layer,
             "id": id,
             "nearest": nearest,
+            "annual-maxima": annual_maxima,
             "add-up": add_up,
             "field": fields,
             "percentile": percentiles,
@@ -77,7 +81,7 @@ def ask(
         }
         words = [f"--{key}={one}" for key, all in options.items() for one in np.ravel(all).tolist()]
         words += ["--sampling-error"] * sampling_error + ["--each-run"] * each_run
-        words += ["--which-run"] * which_run
+        words += ["--which-run"] * which_run + ["--saltelli"] * saltelli
         words = [word for word in words if word.partition("=")[1:] != ("=", "")]
         answer = exported(Path(study).absolute(), *words, refusal=BadInput)
     if nearest:

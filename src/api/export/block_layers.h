@@ -17,7 +17,7 @@ struct Layers {
         "estimate", "lower", "upper", "rank_error", "confidence_lower", "confidence_upper"};
     const study::FieldSpec& field = block.field;
     for (const Variable& variable : kVariables) {
-      if (variable.of_change != block.of_change) continue;
+      if (variable.of_change != block.of_change || variable.of_saltelli) continue;
       const size_t count = contents.count(field, variable) / places_in(contents.splits(field));
       for (size_t i = 0; i < count; ++i) {
         const size_t index = block.split * count + i;

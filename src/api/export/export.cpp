@@ -424,7 +424,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   const nlohmann::json model = client.get(fmt::format("/v1/model?epoch={}", contents.epoch));
   if (model.at("digest").is_string()) contents.model = model["digest"];
   contents.model_statement = model.at("statement");
-  contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
+  if (!answer) contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
   const MapsIdentity identity = identity_of_maps(
       directory, study, {contents.planned_runs, contents.failed, contents.uncounted_by_scenario},
       snapshot.value("epoch_bookmark", ""));

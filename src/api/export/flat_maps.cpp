@@ -58,6 +58,25 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
   return maps;
 }
 
+std::vector<Arrows> arrows_in(const Contents& contents) {
+  const std::vector<std::string>& names = contents.study.vector;
+  if (names.empty()) return {};
+  const std::vector<FlatMap> maps = flat_maps(contents);
+  std::vector<Arrows> all;
+  for (const FlatMap& map : maps) {
+    const Variable& variable = map.variable;
+    const bool is_median = variable.suffix == std::string_view() && map.name.ends_with("_p50");
+    if (map.field.name != names[0] || !(is_median || variable.suffix == std::string_view("_mean")))
+      continue;
+    const std::string rest = map.name.substr(names[0].size());
+    const auto other = std::ranges::find(maps, names[1] + rest, &FlatMap::name);
+    // A dry mark would be drawn as a very long arrow.
+    if (other == maps.end() || map.blending.dry_mark || other->blending.dry_mark) continue;
+    all.push_back({names[0] + "_" + other->name, {map.name, other->name}, map.field});
+  }
+  return all;
+}
+
 void choose_maps(Contents& contents, const std::vector<std::string>& patterns) {
   std::vector<std::string> all;
   for (const FlatMap& map : flat_maps(contents)) all.push_back(map.name);

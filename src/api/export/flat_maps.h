@@ -33,6 +33,15 @@ std::string flat_name(const Contents& contents, const study::FieldSpec& field,
 // Those that are chosen.
 std::vector<FlatMap> flat_maps(const Contents& contents);
 
+// Two of those that are the components of the study's `vector`.
+struct Arrows {
+  std::string name;                  // such as u_v_p50
+  std::array<std::string, 2> parts;  // the maps' names
+  const study::FieldSpec& field;     // the first
+};
+// Only medians and means are joined. Two 95th percentiles point north-east wherever the water goes.
+std::vector<Arrows> arrows_in(const Contents& contents);
+
 // Leaves only the maps whose names match one of these shell patterns, if there are any, and their
 // fields. Throws UserError if a pattern matches none, or two maps have one name.
 void choose_maps(Contents& contents, const std::vector<std::string>& patterns);

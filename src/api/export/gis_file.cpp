@@ -76,6 +76,13 @@ class GisFile final : public NetcdfWriter {
       fill(axis, field.steps, [&](size_t step) { return units.factor * time.at(step); });
     }
     for (const FlatMap& map : flat_maps(contents_)) define_map(map);
+    for (const Arrows& arrows : arrows_in(contents_)) {
+      for (const size_t axis : {0, 1}) {  // MDAL joins the two, and drops these words
+        put_text(maps_.at(arrows.parts[axis]), "long_name",
+                 raster_ ? fmt::format("{}-component of {}", "uv"[axis], arrows.name)
+                         : fmt::format("{}, {}-component", arrows.name, "xy"[axis]));
+      }
+    }
     for (const study::FieldSpec& field : contents_.fields) {
       put_gauges(contents_, field, field.steps > 1 ? "time" : "");
     }

@@ -30,6 +30,7 @@ struct Variable {
   const char* meaning;                  // with {} for the field's name
   bool of_change = false;               // from the scenario that the field is compared with
   std::optional<estimator::Side> side;  // if only fields whose hazard is there have it
+  bool of_saltelli = false;  // only an answer has it, in place of the other shares of the variance
 
   std::string long_name(const study::FieldSpec& field) const {
     return fmt::format(fmt::runtime(meaning), field.name, field.compare_with);
@@ -94,6 +95,13 @@ constexpr Variable kVariables[] = {
     {"_sensitivity_margin", estimator::Statistic::Kind::kSensitivity,
      estimator::Plane::kRankErrorBound,
      "likely bound on the error of the input's share of the variance of {}"},
+    {"_total_sensitivity", estimator::Statistic::Kind::kSensitivity, estimator::Plane::kEstimate,
+     "share of the variance of {} in which the input has a part: its total Sobol' index", false,
+     std::nullopt, true},
+    {"_total_sensitivity_margin", estimator::Statistic::Kind::kSensitivity,
+     estimator::Plane::kRankErrorBound,
+     "bound on the error of the input's total index for {}, at about 95% confidence", false,
+     std::nullopt, true},
     {"_unexplained", estimator::Statistic::Kind::kUnexplained, estimator::Plane::kEstimate,
      "share of the variance of {} that no input explains alone"},
     {"_main_input", estimator::Statistic::Kind::kMainInput, estimator::Plane::kEstimate,
@@ -285,6 +293,9 @@ struct Contents {
   // Of its maps at each step.
   size_t count(const study::FieldSpec& field, const Variable& variable) const {
     if (is_confidence(variable.plane) && !field.sampling_error) return 0;
+    if (about(variable.kind).needs == estimator::Option::kSensitivity &&
+        variable.of_saltelli != options.question.saltelli)
+      return 0;
     if (variable.of_change && field.compare_with.empty()) return 0;
     if (variable.side && (variable.side == estimator::Side::kLow) != field.low_is_worse) return 0;
     return count(field, variable.kind) > 0 ? places_in(axes(field, variable)) : 0;
@@ -348,7 +359,7 @@ inline Facts facts_about_weights(const Contents& contents) {
   if (std::ranges::any_of(contents.fields, [&](const study::FieldSpec& field) {
         return field.sampling_error && weights.apply_to(field.name);
       }))
-    facts.emplace_back("confidence_warning", study::kConfidenceWarning);
+    facts.emplace_back("confidence_warning", study::confidence_warning(weights));
   return facts;
 }
 

@@ -106,7 +106,7 @@ class MapQuery final : public Query {
     if (!weighting_ && needs(estimator::Option::kKeptValues))
       weighting_ = weigh(*snapshot.weights, {}, snapshot.manifest, scenario_).weighting();
     if (weights && weights->set && std::ranges::any_of(selection_.planes, estimator::is_confidence))
-      header_["confidence_warning"] = study::kConfidenceWarning;
+      header_["confidence_warning"] = study::confidence_warning(*snapshot.weights);
     layers_ =
         plan_layers(selection_, snapshot, scenario_, field_, study_info_.study.design, weights);
     if (std::ranges::any_of(selection_.planes, estimator::is_confidence)) {

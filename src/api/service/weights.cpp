@@ -39,6 +39,7 @@ Json describe(const RunWeights& weights, std::span<const RunId> manifest,
 estimator::Weighting RunWeights::weighting() const {
   estimator::Weighting weighting = estimator::Weighting::of(counted, missing);
   if (partners) weighting.partners = SharedText(std::string(text_of(encode(*partners))));
+  if (!strata.empty()) weighting.strata = SharedText(std::string(text_of(encode(strata))));
   weighting.side = side;
   return weighting;
 }
@@ -58,6 +59,8 @@ RunWeights weigh(const study::Weights& weights, std::optional<size_t> set,
   if (scenario.compares()) result.partners = scenario.partners_in(manifest);
   for (size_t place = 0; place < manifest.size(); ++place) {
     const RunId run = manifest[place];
+    if (set && !weights.strata.empty())
+      result.strata.push_back(run < weights.strata.size() ? weights.strata[run] : 0);
     const size_t partner = result.partners ? (*result.partners)[place] : place;
     if (!scenario.has(run) || partner == ScenarioChoice::kNoPartner) {
       result.counted.push_back(0);
@@ -123,7 +126,7 @@ Json weighting_json(const study::Weights& weights, std::span<const study::Field>
           {"fields", weights.fields},
           {"return_periods", weights.return_periods},
           {"withdrawn", weights.withdrawn},
-          {"confidence_warning", weights.sets.empty() ? "" : study::kConfidenceWarning},
+          {"confidence_warning", weights.sets.empty() ? "" : study::confidence_warning(weights)},
           {"statement", weights_statement(weights, fields)}};
 }
 

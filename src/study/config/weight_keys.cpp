@@ -268,18 +268,46 @@ void check_alignment(const WeightTable& given, const Study& study) {
   }
 }
 
+size_t named_column(const TomlTable& keys, const std::string& key, const WeightTable& given,
+                    const std::string& name) {
+  const std::optional<size_t> column = column_of(given.table, name);
+  if (column) return *column;
+  keys.refuse(key, fmt::format("names \"{}\", which {} lacks.\n  Its columns are: {}.", name,
+                               given.file, fmt::join(given.table.names, ", ")));
+}
+
+// Gives return levels an upper confidence limit: with 1,000 stratified events, the 100-year level
+// had none without it. Off because only the user knows how the events were drawn. Set it if a fixed
+// number came from each stratum. See journal/statistics-of-designs.md.
+std::vector<uint32_t> read_strata(TomlTable& keys, const WeightTable& given) {
+  std::string name;
+  keys.get("strata", name);
+  const size_t column = named_column(keys, "strata", given, name);
+  std::map<std::string_view, uint32_t> numbers;
+  std::vector<uint32_t> strata;
+  for (size_t row = 0; row < given.table.rows.size(); ++row) {
+    const std::string_view label = given.table.rows[row][column];
+    if (label.empty()) given.refuse(row, column, ".\n  Give each event the name of its stratum.");
+    strata.insert(strata.end(), given.repeats,
+                  numbers.emplace(label, numbers.size()).first->second);
+  }
+  if (2 * numbers.size() > given.table.rows.size()) {
+    keys.refuse("strata",
+                fmt::format("names \"{}\", which has {} values in {} rows, so most strata would "
+                            "show no spread.\n  Join neighbouring strata, two events or more each.",
+                            name, numbers.size(), given.table.rows.size()));
+  }
+  return strata;
+}
+
 std::vector<double> read_set(const TomlTable& keys, const WeightTable& given,
                              const std::string& name) {
-  const std::optional<size_t> column = column_of(given.table, name);
-  if (!column) {
-    keys.refuse("columns", fmt::format("names \"{}\", which {} lacks.\n  Its columns are: {}.",
-                                       name, given.file, fmt::join(given.table.names, ", ")));
-  }
+  const size_t column = named_column(keys, "columns", given, name);
   std::vector<double> rates;
   for (size_t row = 0; row < given.table.rows.size(); ++row) {
-    const double rate = parse_number(given.table.rows[row][*column]).value_or(NAN);
+    const double rate = parse_number(given.table.rows[row][column]).value_or(NAN);
     if (!(rate >= 0 && rate <= kHeaviest)) {
-      given.refuse(row, *column,
+      given.refuse(row, column,
                    ", which is no weight.\n  Write a plain number from 0 up, such as 0.002. A run "
                    "with 0 is left out of the maps.");
     }
@@ -301,6 +329,7 @@ void read_sets(TomlTable& keys, const std::optional<TableText>& tables, Study& s
   const WeightTable given = read_table(keys, tables, study);
   check_row_count(keys, given, study);
   for (const std::string& name : weights.sets) weights.rates.push_back(read_set(keys, given, name));
+  if (keys.has("strata")) weights.strata = read_strata(keys, given);
   if (weights.in_design_table) return;
   check_alignment(given, study);
   check_unsorted(given, study);
@@ -409,18 +438,23 @@ void read_weights(TomlTable& top, const std::optional<TableText>& tables, Study&
   Weights& weights = study.weights;
   TomlTable keys = top.subtable("weights");
   keys.get("columns", weights.sets);
-  const bool has_table = keys.has("table");
+  const bool has_table = keys.has("table"), has_strata = keys.has("strata");
   read_withdrawn(keys, study);
   keys.finish();
-  if (has_table || keys.has("columns")) read_sets(keys, tables, study);
+  if (has_table || has_strata || keys.has("columns")) read_sets(keys, tables, study);
   read_return_periods(top, weights);
+  if (has_strata && weights.return_periods.empty())
+    keys.refuse("strata", "serves only the intervals of return levels.\n  Add return_periods.");
   choose_fields(top.subtable("fields"), study);
   if (!weights.sets.empty() && weights.fields.empty())
     keys.refuse("columns",
                 "would weight no field.\n  Give one keep_values = true, from the start.");
   if (!weights.sets.empty() && !study.runs.stop_at.empty())
     top.subtable("runs").refuse("stop_at", "assumes equal weights.\n  Remove it, or the weights.");
-  if (!weights.empty()) weights.digest = fmt::format("{:016x}", checksum(encode(weights)));
+  if (weights.empty()) return;
+  Bytes all = encode(weights);
+  if (has_strata) Encoder(all).put(weights.strata);
+  weights.digest = fmt::format("{:016x}", checksum(all));
 }
 
 void check_weights_unsorted(const Study& before, const Study& after) {

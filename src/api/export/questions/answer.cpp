@@ -92,6 +92,12 @@ void Answer::prepare(Contents& contents, study::Weights& weights, ApiClient& cli
   for (const uint32_t field : holders.at("rounded_fields"))
     narrowed_.insert(layout().fields.at(field).name);
   if (asked_.condition) apply_condition(contents, weights);
+  if (asked_.saltelli) asked_.saltelli->use(runs.with_values(), asked_.notes);
+  if (const std::string& column = options_.question.annual_maxima; !column.empty()) {
+    years_.emplace(column, parameters_, contents.scenarios(), weights, runs, asked_.notes);
+    contents.manifest = runs.chosen();
+    contents.question.emplace_back("annual_maxima", column);
+  }
   describe(contents);
   if (!options_.question.nearest.empty()) find_nearest(contents);
 }
@@ -325,8 +331,11 @@ void Answer::write(const Contents& contents, MapFile& file) {
     const auto plan_of = [&](const std::string& name) -> std::unique_ptr<SummaryPlan> {
       const auto field = std::ranges::find(contents.fields, name, &study::Field::name);
       if (field == contents.fields.end()) return nullptr;
-      return std::make_unique<SummaryPlan>(contents, *field, runs_.value(), asked.is_rounded(),
-                                           narrowed_.contains(name));
+      auto plan = std::make_unique<SummaryPlan>(contents, *field, runs_.value(), asked.is_rounded(),
+                                                narrowed_.contains(name));
+      if (asked_.saltelli) plan->saltelli = &*asked_.saltelli;
+      if (years_) plan->years = &*years_;
+      return plan;
     };
     const auto plan = plan_of(asked.field.name), of_sum = plan_of(asked.sum);
     const size_t steps = plan ? plan->field.steps : of_sum ? of_sum->field.steps : 0;

@@ -44,6 +44,7 @@ class Answer {
   const ExportOptions& options_;
   AskedStudy asked_;
   std::optional<KeptRuns> runs_;
+  std::optional<Years> years_;
   study::ParameterTable parameters_;  // of every run of the design
   size_t design_runs_ = 0;
   std::set<std::string> narrowed_;  // the fields that float32 has rounded

@@ -65,6 +65,7 @@ class QuestionReader {
       : real_(real), options_(options), question_(options.question), asked_(asked) {}
 
   void read() {
+    if (question_.saltelli) asked_.saltelli.emplace(real_.design);
     if (!question_.where.empty()) asked_.condition = parsed(question_.where, "--where");
     if (asked_.condition && !asked_.condition->is_condition())
       throw UserError("--where is not a condition.\n  Compare something, as in \"width > 100\".");
@@ -84,9 +85,25 @@ class QuestionReader {
     find_features();
     asked_.study.fields.clear();
     for (AskedField& one : asked_.fields) complete(one, has(written, one.field.name));
+    for (const FieldSpec& field : asked_.study.fields) check_weights(field);
   }
 
  private:
+  void check_weights(const FieldSpec& field) const {
+    const study::Weights& weights = asked_.study.weights;
+    if (question_.saltelli && weights.apply_to(field.name)) {
+      throw UserError(fmt::format(
+          "--saltelli assumes equal weights, and {} is weighted.\n  Give it weighted = false.",
+          field.name));
+    }
+    if (!question_.annual_maxima.empty() && !weights.give_rates_to(field.name)) {
+      throw UserError(fmt::format(
+          "--annual-maxima needs annual rates, and {} has none.\n  Give the study return_periods, "
+          "and [weights] of 1 over the number of years. Or choose other fields with --field.",
+          field.name));
+    }
+  }
+
   const FieldSpec* real_field(const std::string& name) const {
     const auto found = std::ranges::find(real_.fields, name, &FieldSpec::name);
     return found == real_.fields.end() ? nullptr : &*found;
@@ -294,6 +311,9 @@ class QuestionReader {
     for (const std::string& name : one.formula.names) one.operands.push_back(operand(one, name));
     FieldSpec& field = one.field;
     field.gauges.clear(), field.inputs.clear(), field.tolerance.reset();
+    if (asked_.saltelli) {
+      for (const std::string& input : asked_.saltelli->inputs()) field.inputs.push_back({input});
+    }
     if (one.kind != AskedKind::kMap) {
       field.place =
           one.kind == AskedKind::kTotal ? add_place(kTotals, 1) : asked_.place_of_features;

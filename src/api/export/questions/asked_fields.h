@@ -4,6 +4,7 @@
 
 #include "api/export/export.h"
 #include "api/export/questions/gis_inputs.h"
+#include "api/export/questions/saltelli.h"
 #include "study/study.h"
 
 namespace quorra::api {
@@ -47,6 +48,7 @@ struct AskedStudy {
   study::Layout layout;
   std::vector<AskedField> fields;  // those, and any that only the condition needs
   std::optional<study::Formula> condition;
+  std::optional<SaltelliDesign> saltelli;
   std::optional<Features> features;
   uint32_t place_of_features = 0;  // in `study`
   std::map<std::string, study::CellMeasure> cell_data;

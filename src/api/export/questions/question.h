@@ -18,11 +18,13 @@ struct Question {
   std::vector<std::string> add_up;
   bool which_run = false;
   std::string nearest;
+  bool saltelli = false;
+  std::string annual_maxima;
 
   bool has_features() const { return !at.empty() || !gauges.empty(); }
   bool empty() const {
     return where.empty() && expressions.empty() && totals.empty() && !has_features() &&
-           !which_run && nearest.empty();
+           !which_run && nearest.empty() && !saltelli && annual_maxima.empty();
   }
 };
 

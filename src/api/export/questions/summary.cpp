@@ -64,6 +64,11 @@ SummaryPlan::SummaryPlan(const Contents& contents, const study::FieldSpec& field
   }
 }
 
+template <class Real>
+void Sheet::put(Bytes& rows, size_t row, size_t cell, Real value) const {
+  std::memcpy(&rows[(row * cells_ + cell) * sizeof value], &value, sizeof value);
+}
+
 template <class Real, class Reader>
 class Sheet::Filler {
  public:
@@ -82,11 +87,11 @@ class Sheet::Filler {
       if (!values_.empty()) read(index, part.figures);
       const std::vector<Real>& figures = values_.empty() ? part.if_usual : part.figures;
       for (size_t layer = 0; layer < figures.size(); ++layer)
-        put(sheet_.maps_[index], layer, cell, figures[layer]);
+        sheet_.put(sheet_.maps_[index], layer, cell, figures[layer]);
     }
     if (sheet_.values_.empty()) return;
     series.for_each(runs.size(), NAN, [&](size_t run, const RunFigure& figure) {
-      put(sheet_.values_, runs[run].index, cell, Real(figure.centre));
+      sheet_.put(sheet_.values_, runs[run].index, cell, Real(figure.centre));
     });
   }
 
@@ -172,10 +177,6 @@ class Sheet::Filler {
     }
   }
 
-  void put(Bytes& rows, size_t row, size_t cell, Real value) const {
-    std::memcpy(&rows[(row * sheet_.cells_ + cell) * sizeof value], &value, sizeof value);
-  }
-
   Sheet& sheet_;
   const SummaryPlan& plan_;
   double usual_ = 0;
@@ -187,22 +188,58 @@ class Sheet::Filler {
 Sheet::Sheet(const SummaryPlan& plan, size_t cells, bool with_values)
     : plan_(plan),
       cells_(cells),
+      indices_(not_numbers(
+          plan.field, plan.contents.scenarios().count() * plan.field.inputs.size() * 2 * cells)),
       values_(not_numbers(plan.field, with_values ? plan.runs.chosen().size() * cells : 0)) {
   for (const SummaryPlan::Part& part : plan.parts)
     maps_.push_back(not_numbers(plan.field, count_of(part.layers) * cells));
 }
 
+template <class Real>
+Sheet::Pen Sheet::with_total_indices(Pen pen) {
+  if (!plan_.saltelli) return pen;
+  return [this, pen](size_t cell, const Series& series) {
+    pen(cell, series);
+    for (size_t scenario = 0, row = 0; scenario < plan_.contents.scenarios().count(); ++scenario) {
+      for (const auto [index, margin] :
+           plan_.saltelli->total_indices(series, scenario, plan_.absence.mark)) {
+        put(indices_, row++, cell, Real(index));
+        put(indices_, row++, cell, Real(margin));
+      }
+    }
+  };
+}
+
 Sheet::Pen Sheet::pen() {
   const auto in = [this]<class Real>(Real) -> Pen {
-    if (plan_.has_bounds) return Filler<Real, estimator::BoundedReader<Real>>(*this);
-    return Filler<Real, estimator::WeightedReader<Real>>(*this);
+    if (plan_.has_bounds)
+      return with_total_indices<Real>(Filler<Real, estimator::BoundedReader<Real>>(*this));
+    return with_total_indices<Real>(Filler<Real, estimator::WeightedReader<Real>>(*this));
   };
-  return plan_.field.precision == estimator::Precision::kFloat32 ? in(0.0F) : in(0.0);
+  Pen pen = plan_.field.precision == estimator::Precision::kFloat32 ? in(0.0F) : in(0.0);
+  if (!plan_.years) return pen;
+  return [this, pen, room = Years::Room()](size_t cell, const Series& series) mutable {
+    pen(cell, plan_.years->worst_of(series, plan_.field.low_is_worse, plan_.absence.mark, room));
+  };
+}
+
+void Sheet::write_total_indices(Block block, MapFile& file) const {
+  const size_t bytes = cells_ * value_bytes(plan_.field.precision);
+  for (const Variable& variable : kVariables) {
+    if (!variable.of_saltelli) continue;
+    for (size_t i = 0; i < plan_.contents.count(plan_.field, variable); ++i) {
+      if (!is_chosen(plan_.contents, flat_name(plan_.contents, plan_.field, variable, i))) continue;
+      block.split = i / plan_.field.inputs.size();
+      const size_t row = 2 * i + (variable.plane != Plane::kEstimate);
+      file.write(block, variable, i, &indices_[row * bytes]);
+    }
+  }
 }
 
 void Sheet::write(MapFile& file, size_t step, size_t first_cell) {
   const size_t bytes = cells_ * value_bytes(plan_.field.precision);
   Block block{plan_.field, step, 1, first_cell, cells_};
+  write_total_indices(block, file);
   for (size_t index = 0; index < maps_.size(); ++index) {
     const Layers& layers = plan_.parts[index].layers;
     const estimator::MapQuestion& question = layers.question;

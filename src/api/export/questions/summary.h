@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/export/block_layers.h"
-#include "api/export/questions/series.h"
+#include "api/export/questions/years.h"
 #include "api/service/layers.h"
 #include "study/dry_value.h"
 
@@ -32,6 +32,9 @@ struct SummaryPlan {
   const bool has_bounds;
   const study::Absence absence;
   std::vector<Part> parts;
+  // If the question has them.
+  const SaltelliDesign* saltelli = nullptr;
+  const Years* years = nullptr;
 };
 
 // Some cells of each of a field's maps, at one step. A cell that is given no series has NaN.
@@ -50,9 +53,16 @@ class Sheet {
   template <class Real, class Reader>
   class Filler;
 
+  template <class Real>
+  void put(Bytes& rows, size_t row, size_t cell, Real value) const;
+  template <class Real>
+  Pen with_total_indices(Pen pen);
+  void write_total_indices(Block block, MapFile& file) const;
+
   const SummaryPlan& plan_;
   const size_t cells_;
   std::vector<Bytes> maps_;  // for each part, as /v1/maps lays them out
+  Bytes indices_;            // as [scenario][input][estimate or margin][cell]
   Bytes values_;             // as [run][cell]
 };
 

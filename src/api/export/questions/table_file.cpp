@@ -13,7 +13,8 @@ constexpr size_t kTextAtOnce = 1 << 20;
 
 bool is_a_column(const Variable& variable) {
   using enum estimator::Statistic::Kind;
-  if (variable.plane == estimator::Plane::kRankErrorBound) return variable.kind == kMean;
+  if (variable.plane == estimator::Plane::kRankErrorBound)
+    return variable.kind == kMean || variable.of_saltelli;
   return variable.kind != kSkewness && variable.kind != kKurtosis;
 }
 

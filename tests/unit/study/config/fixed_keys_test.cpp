@@ -148,12 +148,12 @@ const Names kFixedOnceReliedOn = {"fields.speed.time.times = [1, 3]",
                                   "mesh.origin = [9, 9]",
                                   "mesh.spacing = [5, 5]"};
 
-// No line alone can change these in that study. The tests of revisions, weights and scenarios do.
+// No line alone can change these in that study. Other tests do, such as those of revisions.
 const Names kTestedElsewhere = {"cells",        "nodes",           "steps",
                                 "estimator",    "places.nodes",    "parameters.distribution",
                                 "design.table", "design.scenario",  // fixed
                                 "weights",      "return_periods",  "fields.compare_with",
-                                "mesh.file",    "time.times"};
+                                "mesh.file",    "time.times",      "vector"};
 
 void overlay(toml::table& table, const toml::table& edit) {
   for (const auto& [key, value] : edit) {

@@ -1,0 +1,74 @@
+"""`weights.strata` gives the return levels of stratified events an upper confidence limit."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray
+from numpy.testing import assert_array_equal
+
+import quorra
+from support.cluster import Cluster, MakeCluster
+from support.given_values import ONE_RANK, csv, send_runs
+
+RUNS, CELLS = 120, 4
+STRATUM = np.arange(RUNS) % 10
+EDGES = np.append(0.4 ** np.arange(10), 0)
+RATE = -np.diff(EDGES)[STRATUM] / 12
+CHANCE = EDGES[STRATUM] - RATE * (np.arange(RUNS) // 10 + 0.5)
+GROUND = np.array([0, 3, 6, 99])
+DEPTH = np.maximum(-np.log(CHANCE)[:, None] - GROUND, 0)
+TRUTH = np.maximum(np.log(100) - GROUND, 0)
+
+
+def stratified(make_cluster: MakeCluster, **weights: Any) -> Cluster:
+    depth = {"keep_values": True, "sampling_error": True}
+    fields = {
+        "depth": depth,
+        "rough": depth | {"expression": "depth", "absolute_error": 0.01},
+        "freeboard": depth | {"expression": "0 - depth", "low_is_worse": True},
+    }
+    study = {"cells": CELLS, "steps": 1, "return_periods": [100], "fields": fields}
+    tables = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"], **weights}}
+    cluster = make_cluster(study | tables | ONE_RANK | {"runs": {"count": RUNS}})
+    table = {"band": [f"band {one}" for one in STRATUM], "chance": CHANCE, "rate": RATE}
+    (cluster.home / "events.csv").write_text(csv(table))
+    return cluster
+
+
+def interval(maps: xarray.Dataset, field: str) -> Any:
+    ends = "lower", "upper"
+    return np.array([maps[f"{field}_level_confidence_{end}"].values.ravel() for end in ends])
+
+
+def test_strata_can_be_named_after_the_runs_have_counted(make_cluster: MakeCluster) -> None:
+    cluster = stratified(make_cluster).up()
+    send_runs(cluster, DEPTH)
+    before = quorra.open(cluster.dir).load()
+    assert np.isinf(interval(before, "depth")[1]).all()
+
+    cluster.revise({"weights": {"strata": "band"}})
+    cluster.quorra("reweight", cluster.study_file)
+    maps = quorra.open(cluster.dir)
+    assert maps.weights_digest != before.weights_digest and "strata" in maps.confidence_warning
+    assert_array_equal(maps.depth_level, before.depth_level)
+    lower, upper = exact = interval(maps, "depth")
+    assert (lower <= TRUTH).all() and (TRUTH <= upper).all() and np.isfinite(exact).all()
+    assert upper[0] - lower[0] < 1.5 and upper[-1] == 0
+    assert_array_equal(interval(maps, "freeboard"), -exact[::-1])
+    rough = interval(maps, "rough")
+    assert (rough[0] <= TRUTH).all() and (TRUTH <= rough[1]).all() and np.isfinite(rough).all()
+
+    cluster.quorra("export", cluster.home / "all.nc")
+    assert_array_equal(interval(xarray.load_dataset(cluster.home / "all.nc"), "depth"), exact)
+    assert_array_equal(interval(quorra.ask(cluster.dir, where="run >= 0"), "depth"), exact)
+
+
+@pytest.mark.parametrize(
+    "column, fault", [("bands", "Its columns are: band,"), ("chance", "120 values in 120 rows")]
+)
+def test_a_column_that_has_no_strata_is_refused(
+    make_cluster: MakeCluster, column: str, fault: str
+) -> None:
+    cluster = stratified(make_cluster, strata=column)
+    assert fault in cluster.quorra("up", cluster.study_file, check=False).stderr
