@@ -12,7 +12,7 @@ from numpy.testing import assert_array_equal
 
 import quorra
 from support import meshes
-from support.cluster import TIMEOUT_S, Cluster, MakeCluster
+from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster
 from support.exports import export, in_qgis
 from support.given_values import ONE_RANK
 
@@ -47,8 +47,10 @@ def test_qgis_has_arrows(make_cluster: MakeCluster, mesh: dict[str, Any]) -> Non
     assert "u_p95" in groups
 
 
-def test_paraview_and_meshio_have_arrows(make_cluster: MakeCluster) -> None:
-    file = export(flow(make_cluster, {"file": "fan.vtu"}), "flow.xdmf")
+def test_paraview_and_meshio_have_arrows_even_from_an_archive(make_cluster: MakeCluster) -> None:
+    archive = export(flow(make_cluster, {"file": "fan.vtu"}), "flow.nc")
+    file = archive.removesuffix("nc") + "xdmf"
+    subprocess.run([QUORRA, "export", "--from", archive, file], check=True)
     command = [sys.executable, meshes.__file__, "read", file]
     steps = json.loads(subprocess.check_output(command, timeout=TIMEOUT_S))["steps"]
     assert_array_equal([step["u_v_p50"] for step in steps], MEDIAN)

@@ -1,5 +1,6 @@
 """`--saltelli` gives total Sobol' indices from the kept values of a Saltelli design."""
 
+import subprocess
 from typing import Any
 
 import numpy as np
@@ -9,7 +10,7 @@ from numpy.testing import assert_allclose
 from osgeo import gdal
 
 import quorra
-from support.cluster import Cluster, MakeCluster, merged
+from support.cluster import QUORRA, Cluster, MakeCluster, merged
 from support.given_values import ONE_RANK, csv, send_runs
 from support.synthetic import Array
 
@@ -73,7 +74,12 @@ def test_total_indices_are_salibs(make_cluster: MakeCluster, second_order: bool)
     assert (np.abs(off[:, :2]) <= for_rounding[:, :2]).all()
 
     file = cluster.home / "width.tif"
-    cluster.quorra("export", file, "--saltelli", "--map", "depth_width_total_sensitivity")
+    cluster.quorra("export", archive := cluster.home / "total.nc", "--saltelli")
+    assert_allclose(quorra.open(archive).depth_total_sensitivity[:, 0], exact)
+    chosen = "--map", "depth_width_total_sensitivity"
+    subprocess.run([QUORRA, "export", "--from", archive, file, *chosen], check=True)
+    assert_allclose(gdal.Open(str(file)).ReadAsArray()[::-1].ravel(), exact[2])
+    cluster.quorra("export", file, "--saltelli", *chosen)
     assert_allclose(gdal.Open(str(file)).ReadAsArray()[::-1].ravel(), exact[2])
     file = cluster.home / "volume.csv"
     cluster.quorra("export", file, "--saltelli", "--total", "volume = depth")

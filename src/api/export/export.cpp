@@ -208,7 +208,7 @@ struct MapSource {
   const study::Study& whole;
   const study::Layout& layout;
   std::function<std::optional<study::Mesh>(uint32_t place, bool needed)> mesh;
-  bool is_answer = false, is_for_maps_file = false, names_runs = false;
+  bool is_answer = false, is_for_maps_file = false, names_runs = false, has_total_indices = false;
 };
 
 // All that does not depend on the epoch.
@@ -226,6 +226,7 @@ Contents plan_contents(const MapSource& source, const WindowedStudy& part,
                                                                   : ascending(options.percentiles),
                        .thresholds = ascending(study.estimator.thresholds, options.thresholds),
                        .only_step = options.step};
+  contents.has_total_indices = source.has_total_indices || options.question.saltelli;
   contents.names_runs = source.names_runs || options.question.which_run ||
                         std::ranges::any_of(options.maps, [](const std::string& map) {
                           return map.ends_with("_run");
@@ -345,9 +346,9 @@ Contents plan_from(const Archive& archive, const WindowedStudy& part,
         "the archive lacks its mesh, which could not be read when it was written.\n  Export it "
         "again from its study.");
   };
-  Contents contents =
-      plan_contents({archive.study(), archive.layout(), mesh, false, false, archive.names_runs()},
-                    part, options, format_of(options));
+  Contents contents = plan_contents({archive.study(), archive.layout(), mesh, false, false,
+                                     archive.names_runs(), archive.has_total_indices()},
+                                    part, options, format_of(options));
   contents.saved_windows = archive.windows();
   archive.complete(contents);
   return contents;

@@ -214,6 +214,7 @@ struct Contents {
   std::vector<std::optional<Window>> saved_windows;
   // Whether kept fields have the maps _min_run and _max_run.
   bool names_runs = false;
+  bool has_total_indices = false;  // for the fields' inputs, in place of the first-order ones
 
   // An answer leaves out the places that it is not about.
   bool has_place(uint32_t place) const {
@@ -294,7 +295,7 @@ struct Contents {
   size_t count(const study::FieldSpec& field, const Variable& variable) const {
     if (is_confidence(variable.plane) && !field.sampling_error) return 0;
     if (about(variable.kind).needs == estimator::Option::kSensitivity &&
-        variable.of_saltelli != options.question.saltelli)
+        variable.of_saltelli != has_total_indices)
       return 0;
     if (variable.of_change && field.compare_with.empty()) return 0;
     if (variable.side && (variable.side == estimator::Side::kLow) != field.low_is_worse) return 0;

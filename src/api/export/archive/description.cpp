@@ -82,6 +82,9 @@ json description_of(const Contents& contents) {
               {"weights", study.weights},
               {"estimator", contents.layout.estimator.kind},
               {"ranks_dry_marks", !contents.layout.dry_ends.empty()},
+              {"strata", study.weights.strata},
+              {"vector", study.vector},
+              {"has_total_indices", contents.has_total_indices},
               {"names_runs", contents.names_runs}};
   for (study::FieldSpec field : contents.fields) {
     // Whether the study kept them, and not whether the file has them.
@@ -138,6 +141,8 @@ study::Study described_study(const json& description) {
   get("gauge_labels", study.gauge_labels);
   get("scenarios", study.design.scenarios);
   get("weights", study.weights);
+  study.weights.strata = description.value("strata", study.weights.strata);
+  study.vector = description.value("vector", study.vector);
   return study;
 }
 
