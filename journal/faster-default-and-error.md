@@ -12,12 +12,24 @@ A rank pays for each slab and each shard in every epoch, and had 16 shards howev
 A rank now gets that many, but at least 4, and the study at least 16. So any study can grow to four times its ranks, and to 16. A shard still has at most 2 million series, so
 a restart or a move takes no longer for one shard than it does in a large study. Stored studies keep their shards.
 
+`throughput --threads 2 --runs 2000`, once each and in turn, gave 105 million values a CPU-second for 0.5.0, 116 with today's code and 16 shards a rank, and **127 with 4.**
+Its `ack_p99_s` was 10.5, 8.8 and 7.9, and its servers' peak 4,190, 4,383 and 4,094 MiB. At Lockgate's share the limit on a shard's size gives 10 for 16, so less is gained there.
+
 A study with an `absolute_error` keeps 16 for each rank. Its logs are counted a shard at a time, and its costs were fitted with that number.
 
 ## More staging, if memory is spare
 
 [Ten slots](rank-memory.md#meeting-the-bar) met the bar for memory, at the price of more passes over the keys. A rank now stages 24 runs if those take under a quarter of its spare memory, and no more than its state.
 A stated error had 24 already, as had any run under 21 MB a rank. The plan's most memory includes them, and its least is as it was.
+
+With 10 and 24 slots, at a sixth of the share and five runs a second, a pass served 5.4 and 8.6 runs. Beside the time for moving markers, classifying fell by about three tenths, or 0.5 ns a value.
+Those are single short windows with 20 steps, and the ranks' whole time differed by less than the noise.
+
+## Why acknowledgments had become slower
+
+We logged the processor time of each epoch's fold. **All slabs make their pass in the same epoch,** because a run that was not foreseen is missing in them all. With 24 slots, one epoch in about ten took 20 to 38 ms, and the others 3.
+With `error = 2` they took 200 and 25. More slots make that epoch longer. Wider shards left it to fewer threads, since a fold's jobs were sized by its one run.
+They are now sized by the foreseen runs too. That change was not timed by itself. Making the pass before the run ends would take it out of the acknowledgment altogether, and has not been built.
 
 ## Longer blocks
 
@@ -51,6 +63,11 @@ so the next pass now takes them from the voided drafts, looks up their room, and
 | After | 15.14 | 15.53 | 21.16 |
 
 That is far less than the count of classified runs had suggested. What an unforeseen run costs is mostly one more unpacking of the keys, which it needs itself.
+
+## Beside Melissa
+
+`paced --cells 64000 --concurrency 100 --windows 300,1000 --window-s 30 --no-pin --no-sink --threads 2`, once, gave 63 million values a CPU-second, and Melissa 74. **That is 0.85, and the bar of 1.25 is missed.**
+The disk allowed only a fifth of Lockgate's share, at which coordination is a fifth of the cost. At the full share it has not been measured again.
 
 ## What lost
 
