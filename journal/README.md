@@ -155,6 +155,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The live page](live-page.md): drawing 8 million cells without a GPU.
 - [Naming a manifest instead of sending it](naming-manifests.md): readers fetch only new runs.
 - [Many readers of an epoch that has passed](pinned-readers.md): keeping its state in idle memory.
+- [What a user waits for](waits.md): rasters by whole rows, shared passes for a live dataset, the feed's VTK files, and what is left.
 - [Exporting at the disk's speed](export-speed.md): reading while the disk writes.
 - [Exact maps from wet values](exact-maps.md): windows on disk.
 - [What an edit is](edits.md): the difference from the file that was last given.

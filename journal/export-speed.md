@@ -36,7 +36,7 @@ Before the fourth change it gave 2.1 at 1.2 GB/s, from which we estimate that th
 
 One thread writes, at about 1 GB/s, and 60% of its time is in `pwrite`,
 of 16,388 unaligned bytes each. An HDF5 file driver that joins those and writes them on another thread is the next step. The first block also
-takes 0.25 s to arrive, since each of eight fetchers makes its own connections. GeoTIFF and `--gis` still write row by row.
+takes 0.25 s to arrive, since each of eight fetchers makes its own connections. GeoTIFF and `--gis` have since [got larger writes](waits.md#rasters).
 
 ## What a second reader found
 
