@@ -111,3 +111,11 @@ order in which they count: four shuffles gave 1.884% to 1.906%, and the page rou
   entry. The plan counted two inodes for each such folder, and said 1,438 for two trees of 240. So the test failed whenever `/tmp` had more
   than 32 entries, or pytest's own folder more than 256. The plan and the tree now ask the same function. The test makes such a crowd
   itself, and measures the attempt's own tree, since a spare may be in the making beside it.
+
+## A refused edit was applied all the same
+
+`quorra up` stores an edit, starts the servers, asks them whether the new command would mix two models, and withdraws the edit if so. But the
+supervisor also takes a stored edit to the ledger, for the sake of `--no-wait`, and looks for one four times a second. Once, at a load of 130, it
+came first. The command said that the edit was refused, and when the user put the old command back, that was overruled as "another copy's" edit.
+Pausing the command until the servers were healthy repeated this. `quorra run` was safe, because the supervisor waits for the holder of
+`locks/run`. A `quorra up` that changes the model now holds `locks/model` for the same purpose.

@@ -1,12 +1,14 @@
 """The runs of one map come from one command and one set of templates, unless the user says."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
-from support.cluster import Cluster, MakeCluster, send_signal, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, send_signal, wait_until
 from support.given_values import play_ids, saved
 from support.templated import inflows, templated_study
 from support.viewer import Viewer
@@ -89,6 +91,34 @@ def test_a_study_that_recorded_no_model_is_held_to_its_command(
     cluster.revise({"runs": {"command": command}})
     cluster.run()
     assert "None was recorded for the first 1 " in saved(cluster).attrs["model_statement"]
+
+
+def test_a_supervisor_does_not_apply_an_edit_that_a_slow_start_will_refuse(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = templated_study(make_cluster, TEXT).up()
+    play_ids(cluster, [0])
+    ranks = [rank["name"] for rank in cluster.nodes("rank")]
+    cluster.down()
+    command = cluster.study["runs"]["command"]
+    cluster.revise({"runs": {"command": [*command, "--turbulent"]}})
+
+    with contextlib.ExitStack() as absent:  # so that the command cannot finish before it is paused
+        for rank in ranks:
+            absent.enter_context(cluster.held_down(rank))
+        up = subprocess.Popen(cluster.command("up", cluster.study_file), env=cluster.environment)
+        wait_until(lambda: cluster.processes("coordinator-0"), "the supervisor to start its nodes")
+        up.send_signal(signal.SIGSTOP)
+    try:
+        cluster.wait_until_healthy()
+        time.sleep(2)  # in which the supervisor finds the edit several times
+    finally:
+        up.send_signal(signal.SIGCONT)
+    assert up.wait(TIMEOUT_S) == 2
+    assert "--turbulent" not in (cluster.dir / "study.toml").read_text()
+
+    cluster.revise({"runs": {"command": command}})
+    assert "another copy" not in cluster.run().stderr
 
 
 def test_a_model_that_has_counted_no_run_may_be_mended(make_cluster: MakeCluster) -> None:

@@ -173,7 +173,7 @@ void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal&
 void settle_pending(api::ApiClient& api, cluster::Roster& roster,
                     const std::function<bool()>& give_up) {
   const std::filesystem::path& path = roster.directory().path();
-  if (!study::has_proposal(path) || roster.mode().reading) return;
+  if (!study::has_proposal(path) || roster.mode().reading || roster.is_running(kModelLock)) return;
   if (roster.is_running(cluster::Roster::kRunLock) && !roster.is_running(cluster::kLauncherName))
     return;
   catch_up(api, roster);  // which throws until the study serves

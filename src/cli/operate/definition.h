@@ -7,6 +7,10 @@
 
 namespace quorra::cli {
 
+// Held by a `quorra up` whose edit changes the model. Only that command can refuse the edit for
+// this, since the ledger judges a definition without regard to the model.
+constexpr char kModelLock[] = "model";
+
 // Stores what the study's expressions use of that place's mesh. It only warns if it cannot.
 void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
                    const std::optional<study::MeshFingerprint>& mesh);
@@ -29,7 +33,8 @@ void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal&
             bool has_waited = false);
 
 // The same for the directory's own, if it has one, once the ranks have said what room they have.
-// It is left waiting while the study is only being read, or a `quorra run` is starting.
+// It is left waiting while the study is only being read, or a `quorra run` is starting, or
+// kModelLock is held.
 void settle_pending(
     api::ApiClient& api, cluster::Roster& roster,
     const std::function<bool()>& give_up = [] { return false; });

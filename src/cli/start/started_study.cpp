@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/client/access.h"
+#include "cli/operate/definition.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/turn.h"
 #include "cli/start/readers.h"
@@ -144,8 +145,9 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
 
 void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_options,
                                  Request::Command command) {
-  supervisors_.reset();  // these two are left by a turn that was cut short
+  supervisors_.reset();  // these three are left by a turn that was cut short
   run_lock_.reset();
+  model_lock_.reset();
   began_ = std::chrono::system_clock::now();
   directory_ = open_or_create(path, study_, host_options);
   reading_ = command == Request::Command::kRead;
@@ -173,6 +175,8 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   if (!is_stood_in_for(start.roster))
     cluster::stop_processes(start.roster, {cluster::kLauncherName});
   if (reading_ ? !decision.was_up : !stays_up) take_run_lock(start.roster);
+  if (stays_up && model_->is_a_change())
+    model_lock_ = cluster::NodeLock::try_take(*directory_, start.roster.lock_file(kModelLock));
   if (edit_ && edit_->has_heard_a_leader() && model_->is_a_change() && !is_same_model_)
     model_->settle(*directory_);
 
@@ -292,6 +296,7 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   if (edit_->follow_missed_edits(*roster_, launches))
     model_.emplace(study_, directory_->path(), is_same_model_, launches);
   const bool is_edited = settle_edit(timeout);
+  model_lock_.reset();
   displaced_mode_.reset();  // not before, or a file that is refused would stop the study
   return !is_edited || supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
 }

@@ -55,6 +55,7 @@ class StartedStudy {
   const bool is_same_model_ = false;
   std::optional<ModelCheck> model_;
   std::unique_ptr<cluster::NodeLock> run_lock_;
+  std::unique_ptr<cluster::NodeLock> model_lock_;  // see kModelLock
   std::optional<study::StudyDirectory> directory_;
   std::optional<cluster::Roster> roster_;
   cluster::HostConfig host_config_;
