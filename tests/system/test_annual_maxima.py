@@ -45,6 +45,9 @@ def test_levels_and_rates_are_those_of_each_years_worst_event(make_cluster: Make
     maps = quorra.ask(cluster.dir, annual_maxima="year", thresholds=0.5).squeeze()
     maxima = by_year(DEPTH)
     assert maps.annual_maxima == "year" and len(maxima) < YEARS
+    of_runs = "--annual-maxima", "year", "--map", "depth_max_run"
+    refused = cluster.quorra("export", cluster.home / "runs.html", *of_runs, check=False)
+    assert "no single run stands for one" in refused.stderr
     assert_array_equal(maps.depth_level, levels(maxima))
     assert (maps.depth_level.values < quorra.open(cluster.dir).depth_level.values[:, 0]).any()
     assert_allclose(maps.depth_rate, (maxima > 0.5).sum(axis=0) / YEARS, rtol=1e-6)

@@ -94,6 +94,11 @@ void Answer::prepare(Contents& contents, study::Weights& weights, ApiClient& cli
   if (asked_.condition) apply_condition(contents, weights);
   if (asked_.saltelli) asked_.saltelli->use(runs.with_values(), asked_.notes);
   if (const std::string& column = options_.question.annual_maxima; !column.empty()) {
+    if (contents.names_runs || !options_.question.nearest.empty()) {
+      throw UserError(
+          "--annual-maxima gives years, and no single run stands for one.\n  Leave it out, to name "
+          "the run behind a map.");
+    }
     years_.emplace(column, parameters_, contents.scenarios(), weights, runs, asked_.notes);
     contents.manifest = runs.chosen();
     contents.question.emplace_back("annual_maxima", column);
