@@ -57,7 +57,8 @@ A stopping supervisor now searches once, and not once for each role. That was no
 
 ## What is left
 
+- **Questions about a field of 2,000 steps are the furthest from their floors.** `KeptRuns::scan` asks for one step at a time, which we take to be the cause, but did not profile.
 - An export without `--step` judges every cell of every field, even for one map or a small window. That is why those are 10 to 20 times their floors.
 - Whatever starts and stops the servers takes over a second: `import` with nothing new, `run` of a finished study, and the first opening of a stopped one.
-  Such an import also writes `maps.nc` again, which made it 8 s for a million cells, in one trial. It is the furthest of all from its floor.
+  Such an import also writes `maps.nc` again, which made it 8 s for a million cells, in one trial.
 - An installed Python package has no bytecode. Where users cannot write to it, each feed compiles it again, in 0.13 s. The benchmark lets Python keep its bytecode.
