@@ -64,6 +64,20 @@ so the next pass now takes them from the voided drafts, looks up their room, and
 
 That is far less than the count of classified runs had suggested. What an unforeseen run costs is mostly one more unpacking of the keys, which it needs itself.
 
+## Beside 0.5.0
+
+**Every bar is missed.** `dea97ece` and `eaffe399` ran in turn on an otherwise idle AMD EPYC, with the default and `error = 2` at the same time. Three `error` trials were cut off at 150 s.
+
+| Million values a server CPU-second | 0.5.0 | Now | Ratio | `ack_p99_s`, before and now |
+|---|---|---|---|---|
+| `throughput` | 103, 115, 98 | 112, 113, 110 | 1.08 | 7.8 to 10.8; 7.0 to 11.8 |
+| `throughput --error 2` | 43, 45 | 44 | 1.0 | 22 to 25; 30 |
+| `paced`, once | 121 | 110 | 0.91 | 0.21; 0.51 |
+| `paced --error 2`, at a quarter of the share, once | 36 | 43 | 1.21 | 0.15; 0.25 |
+
+In `throughput` the ranks took 169 CPU-seconds in both, so the gain is the coordinators'. The newer `paced` trial waited 216 s for its host's processors, and the older one 6 s, so that pair must be repeated.
+In it a rank's peak rose from 4.1 to 5.4 GB, with the 24 slots.
+
 ## Beside Melissa
 
 `paced --cells 64000 --concurrency 100 --windows 300,1000 --window-s 30 --no-pin --no-sink --threads 2`, once, gave 63 million values a CPU-second, and Melissa 74. **That is 0.85, and the bar of 1.25 is missed.**

@@ -10,4 +10,4 @@
 
 **Cost and limits.** Each run pays a `mkdir` for each. So this is done only in the two folders above the study file's, and only if the user can write those. Elsewhere the write still fails, and the folder must be in `links`.
 
-**Test.** `test_a_folder_in_a_common_place_takes_results_after_finish`, in `tests/reported/test_last_fixes.py`.
+**Test.** `test_a_folder_in_a_common_place_takes_results_after_finish`, in `tests/reported/test_crowded_folders.py`.

@@ -1,4 +1,4 @@
-"""What the mends of crowded folders and of stale files have left open."""
+"""Results in a crowded folder, and the comment that a stale study file needs."""
 
 import pytest
 
