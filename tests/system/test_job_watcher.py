@@ -60,10 +60,13 @@ os.write(int(sys.argv[1]), bytes(both.index(signal.sigwait(both)) for _ in both)
 """
 
 
-def test_the_command_has_its_descriptors_and_gets_each_signal_once(tmp_path: Path) -> None:
+@pytest.mark.parametrize("program", [QUORRA, WATCHER], ids=["quorra", "watcher"])
+def test_the_command_has_its_descriptors_and_gets_each_signal_once(
+    tmp_path: Path, program: Path
+) -> None:
     with open(tmp_path / "signals", "wb") as file:
         command = [
-            str(WATCHER),
+            str(program),
             "--watch-job",
             sys.executable,
             "-c",

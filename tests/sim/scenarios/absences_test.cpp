@@ -297,12 +297,16 @@ TEST(Absences, PileOfRunsShedsARankThatHangsButNotOneThatStallsForAMoment) {
     SimulatedStudy study({.ranks = 4, .runs = 50, .staged_runs = 100, .handoff_bytes = 0});
     settle(study);
     const ShedWatch watch(study);
+    const Time began = study.world.now();
     study.ranks[0].node().compute_delay = stall;
     for (RunId run = 2; run < 50; ++run) study.launch(run);
     study.world.run_for(1s);
     study.ranks[0].node().compute_delay = {};
     study.world.run_for(5s);
-    EXPECT_EQ(watch.first_shed_at.size(), stall == 1h);
+    ASSERT_EQ(watch.first_shed_at.size(), stall == 1h);
+    if (stall != 1h) continue;
+    EXPECT_GT(seconds(watch.first_shed_at.at("rank-0") - began), seconds(Shape().least_hedge + 2s))
+        << "handoffs must have had their chance";
   }
 }
 

@@ -68,6 +68,12 @@ TEST_F(ShedderTest, ARankThatStaysLateIsShedWithinSecondsButNotForAHiccup) {
   EXPECT_THAT(shed(), ElementsAre("c"));
 }
 
+TEST_F(ShedderTest, TheHeirOfAShedRankMayBeLateForAFewSeconds) {
+  watch(5s, {{"c", "", 1s}});
+  watch(4s, {{"d", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
 TEST_F(ShedderTest, PeersWithABacklogOrWithoutDiskTakeOnOnlyTheShardsOfARankThatStaysLate) {
   seen.ranks["c"].copies_fit_elsewhere = false;
   watch(25s, {{"c", "", 1s}});
