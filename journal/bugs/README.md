@@ -640,6 +640,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The high-water mark stopped silently, and a rollback went unnoticed](unwritten-mark-hides-rollback.md)
 - [The length of a vector of fill values counted as data](vector-of-fill-values-counts-as-data.md)
 - [The model has logs, and lacks modules](model-has-logs-and-lacks-modules.md)
+- [The nearest run could flood other ground than the map](nearest-ignores-which-cells-are-wet.md)
 - [The next study reads what a trial's run left in the case](next-study-reads-a-trials-output.md)
 - [The number for dry ground was averaged as a level](dry-ground-is-averaged-as-a-level.md)
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)

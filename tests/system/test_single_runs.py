@@ -158,8 +158,30 @@ def test_scenarios_withdrawals_and_dry_marks_hold(make_cluster: MakeCluster) -> 
 
     lowest = np.where(np.isnan(level), np.inf, level)[levee].min(axis=0)
     filled = np.maximum(marked[levee], np.where(np.isinf(lowest), 0, lowest))
-    assert_allclose(answer.run_distance[levee], distances(filled, percentile(filled, 50)), 1e-12)
+    squares = distances(filled, percentile(filled, 50)) ** 2
+    mismatches = (marked[levee] > 0) != (percentile(marked[levee], 50) > 0)
+    varying, differing = ((np.ptp(one, axis=0) > 0).sum() for one in (filled, marked[levee]))
+    sums = squares * varying + squares.mean() * mismatches.sum(axis=1)
+    assert_allclose(answer.run_distance[levee], np.sqrt(sums / differing), 1e-12)
     assert np.isnan(answer.run_distance).sum() == RUNS - levee.size
+
+
+@pytest.mark.parametrize("field", ["peak", "arrival"])
+def test_a_run_that_alone_floods_the_town_is_not_near_the_median(
+    make_cluster: MakeCluster, field: str
+) -> None:
+    runs, steps, river = 5, 8, 10
+    level = np.full((runs, steps, 100), np.nan, "f4")
+    for run in range(runs):
+        level[run, runs - run :, :river] = 100 + run
+    level[2, -1, river:] = 105  # in the river, this run is the median
+    arrival = {"derive": "arrival_time", "from": "depth", "above": 1, "keep_values": True}
+    peak = {"derive": "peak", "from": "depth", "keep_values": True}
+    fields = {"depth": {"missing": -9999}, "peak": peak, "arrival": arrival}
+    study = {"cells": 100, "steps": steps, "time": {"step": 60}, "fields": fields}
+    cluster = make_cluster(study | {"runs": {"count": runs}})
+    send_runs(cluster.up(), level)
+    assert int(quorra.ask(cluster.dir, nearest=f"{field}_p50").nearest_run) in (1, 3)
 
 
 def report_of(make_cluster: MakeCluster, peaks: Array) -> str:

@@ -1,5 +1,7 @@
 #include "api/export/questions/nearest_run.h"
 
+#include <numeric>
+
 #include "api/export/questions/summary.h"
 #include "api/export/questions/wet_range.h"
 
@@ -24,7 +26,7 @@ void choose_map_to_compare(Contents& contents, const std::string& name) {
 }
 
 RunDistances::RunDistances(const Contents& contents)
-    : contents_(contents), squares_(contents.manifest.size()) {}
+    : contents_(contents), squares_(contents.manifest.size()), mismatches_(squares_.size()) {}
 
 void RunDistances::write(const Block& block, const Variable&, size_t, const std::byte* values) {
   if (has_weight_.empty()) {
@@ -51,13 +53,21 @@ void RunDistances::add_block() {
   const size_t cells = map_.size();
   const auto* const values = reinterpret_cast<const Real*>(values_.data());
   std::vector<WetRange> ranges(cells);
+  std::vector<uint8_t> has_mismatch(cells);
   for (size_t row = 0; row < squares_.size(); ++row) {
     if (!has_weight_[row]) continue;
-    for (size_t cell = 0; cell < cells; ++cell)
-      ranges[cell].add(values[row * cells + cell], absence);
+    for (size_t cell = 0; cell < cells; ++cell) {
+      const double value = values[row * cells + cell];
+      ranges[cell].add(value, absence);
+      if (WetRange::is_wet(value, absence) == WetRange::is_wet(map_[cell], absence) ||
+          std::isnan(map_[cell]))
+        continue;
+      ++mismatches_[row], has_mismatch[cell] = true;
+    }
   }
   std::vector<uint32_t> varying;
   for (size_t cell = 0; cell < cells; ++cell) {
+    only_mismatched_ += has_mismatch[cell] && !ranges[cell].varies();
     if (!ranges[cell].varies() || std::isnan(map_[cell])) continue;
     varying.push_back(cell);
     map_[cell] = ranges[cell].number_for(map_[cell], absence);
@@ -80,9 +90,15 @@ std::vector<double> RunDistances::result() const {
         fmt::format("no run is nearest to {}, since the runs differ nowhere that it has a value.",
                     contents_.only_maps.front()));
   }
+  // There is no distance from wet to dry, so each such cell adds the runs' usual one.
+  const double usual = std::accumulate(squares_.begin(), squares_.end(), 0.0) /
+                       double(series_ * std::ranges::count(has_weight_, true));
   std::vector<double> distances;
-  for (size_t row = 0; row < squares_.size(); ++row)
-    distances.push_back(has_weight_[row] ? std::sqrt(squares_[row] / double(series_)) : NAN);
+  for (size_t row = 0; row < squares_.size(); ++row) {
+    const double sum = squares_[row] + usual * double(mismatches_[row]);
+    distances.push_back(has_weight_[row] ? std::sqrt(sum / double(series_ + only_mismatched_))
+                                         : NAN);
+  }
   return distances;
 }
 

@@ -31,8 +31,10 @@ class RunDistances final : public MapFile {
   std::vector<double> map_;       // the present block's
   Bytes values_;                  // likewise, as [row][cell]
   size_t rows_come_ = 0;
-  std::vector<double> squares_;  // by row
-  uint64_t series_ = 0;
+  std::vector<double> squares_;       // by row
+  std::vector<uint64_t> mismatches_;  // by row: where it is wet and the map is dry, or the reverse
+  uint64_t series_ = 0;               // in which the runs' numbers differ
+  uint64_t only_mismatched_ = 0;      // those in which they do not, but a run has a mismatch
 };
 
 }  // namespace quorra::api

@@ -9,8 +9,11 @@ namespace quorra::api {
 struct WetRange {
   double least = INFINITY, most = -INFINITY;
 
+  static bool is_wet(double value, const study::Absence& absence) {
+    return std::isfinite(value) && value != absence.mark;
+  }
   void add(double value, const study::Absence& absence) {
-    if (!std::isfinite(value) || value == absence.mark) return;
+    if (!is_wet(value, absence)) return;
     least = std::min(least, value), most = std::max(most, value);
   }
   bool varies() const { return least < most; }
