@@ -162,6 +162,14 @@ fs::path scratch_directory_for(const study::Study& study) {
   return path;
 }
 
+// A replayed script may name the study itself, which is to hear nothing of it.
+fs::path replays_or(const std::string& path) {
+  const char* const launchers = std::getenv("QUORRA_DIR");
+  std::error_code is_closed;
+  const bool is_replay = launchers && fs::exists(study::mark_of_replay(launchers), is_closed);
+  return is_replay ? fs::path(launchers) : fs::path(path);
+}
+
 int feed(const std::string& path, const FeedOptions& options) {
   const bool has_file = !options.study_file.empty();
   if (path.empty() && !has_file)
@@ -172,7 +180,7 @@ int feed(const std::string& path, const FeedOptions& options) {
   if (options.describe_in.empty()) command = study::feed_command("main");
   const study::StudyDirectory directory(
       has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
-               : fs::path(path));
+               : replays_or(path));
   const study::Study study = study::read_study(directory);
   nlohmann::json job = {
       {"dir", directory.path()},

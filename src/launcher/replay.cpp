@@ -68,6 +68,7 @@ void move_out(const fs::path& work_dir, const fs::path& into) {
     std::error_code is_dead_end;
     const fs::path real = fs::canonical(entry, is_dead_end);
     if (is_dead_end || name.starts_with(".quorra") || name.starts_with(".attempt-") ||
+        name.starts_with(study::kNoteOfInputs) || name == study::kLateMark ||
         name == kReplayFolder || real.native().find(kOpenedPlaces) != std::string::npos)
       continue;
     if (!fs::is_symlink(entry)) {
@@ -80,6 +81,21 @@ void move_out(const fs::path& work_dir, const fs::path& into) {
   for (const fs::path& entry : moved) fs::rename(entry, into / entry.filename());
 }
 
+// The study's later runs would be given the replay's files.
+void check_is_no_input(const study::Study& study, const fs::path& into) {
+  const fs::path real = fs::weakly_canonical(fs::absolute(into));
+  for (const auto* const listed : {&study.runs.links, &study.runs.templates}) {
+    for (const std::string& name : *listed) {
+      std::error_code is_absent;
+      const fs::path input = fs::canonical(study.home / name, is_absent);
+      if (is_absent || !is_within(real, input)) continue;
+      throw UserError(fmt::format(
+          "{} is in {}, which is an input of every run.\n  Give --into a folder elsewhere.",
+          into.string(), input.string()));
+    }
+  }
+}
+
 }  // namespace
 
 Replayed replay(const study::StudyDirectory& original, const study::Study& study, RunId run,
@@ -90,6 +106,7 @@ Replayed replay(const study::StudyDirectory& original, const study::Study& study
         fmt::format("{} is there already, and is not an empty folder.\n  Give --into a new one.",
                     into.string()));
   }
+  check_is_no_input(study, into);
   const bool is_packed = study.runs.scheduler == study::SchedulerKind::kPacked;
   const Allocation allocation = is_packed ? present_allocation() : Allocation();
   fs::create_directories(into);

@@ -79,6 +79,18 @@ def test_a_replay_has_the_runs_own_files_and_parameters(
     assert "Values must be finite" in (into / "two/solver.log").read_text()
 
 
+def test_a_replay_leaves_nothing_among_the_inputs(make_cluster: MakeCluster) -> None:
+    cluster = templated_study(make_cluster)
+    (cluster.home / "rain").mkdir()
+    cluster.revise({"runs": {"links": ["bed.txt", "rain/"]}})
+    cluster.up().down()
+    refused = cluster.quorra("replay", "0", "--into", cluster.home / "rain/again", check=False)
+    assert "is an input of every run" in refused.stderr
+    assert not any((cluster.home / "rain").iterdir())
+    cluster.quorra("replay", "0", "--into", cluster.home / "rain-again")
+    assert [one.name for one in (cluster.home / "rain-again").glob(".*")] == [".replay"]
+
+
 def test_a_running_study_hears_nothing_even_from_a_solver_that_names_it(
     make_cluster: MakeCluster,
 ) -> None:
@@ -135,10 +147,16 @@ for step in range(4):
 """
 
 
-def test_a_feed_is_replayed_and_keeps_its_files(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("names_study", [False, True])
+def test_a_feed_is_replayed_and_keeps_its_files(
+    make_cluster: MakeCluster, names_study: bool
+) -> None:
     feed = "quorra", "feed", "--delete", "--field", "depth=out-*.h5:H", "--"
     cluster = small_study(make_cluster, WRITER, *feed, sys.executable, "solver.py", "{inflow}")
     cluster.environment["QUORRA_PYTHON"] = sys.executable
+    if names_study:
+        named = [*feed[:2], "--dir", str(cluster.dir), *cluster.study["runs"]["command"][2:]]
+        cluster.revise({"runs": {"command": named}})
     cluster.run()
     cluster.quorra("replay", "1", "--into", cluster.home / "again")
     written = [h5py.File(cluster.home / f"again/out-{step}.h5")["H"][:] for step in range(4)]
