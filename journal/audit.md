@@ -575,6 +575,34 @@ The first two findings were mended, and their studies held on `2ffb4ab9`. There 
 - `all-together` met a tie at the threshold in a weighted map, whose checks do not allow for one. In one cell, the upper bounds of the exceedance and the rate were higher by a rate of 1/4096. The estimates were right.
 - `steered-restore` had finished before `extended_unawares` could strike. `steered` did play that fault.
 
+## Saturation, direct reads and later questions
+
+This audit was of the changes after `48d7a039`: patience and pacing under overload, batched direct reads, wider shards, a stated error's longer blocks, neighbours' keys, windows and later questions.
+It ran on `4374be4b`, `139cb9a5`, `74f93139` and `f0df0b31`, on four cores of a busy machine. [The totals](../docs/evidence/audit.md#the-last-run) show no violation.
+
+**The layouts' meshes are small, and their runs are paced.** A read is queued only from 16 kB on, and pacing needs a backlog. So a separate recorder played studies of 30,000 or 60,000 cells and 10 steps on three ranks,
+with 10 or 28 solvers that never paused. Each had a binned field with moments, a binned and weighted kept field, and a peak. Four also had a field with the default estimator or `error = 2`, two had footprints, and two ran without AVX-512.
+Three viewers asked for random statistics, strides and boxes, one of them at pinned epochs. NumPy checked up to 300 cells of each answer, and at the end every cell of one step.
+Told that one run in 4,000 had been half as deep again, the checker objected in its first answer.
+
+Ranks and leaders were killed and paused, ranks were made to stutter, and one rank's files were flipped, zeroed, cut or wiped while it ran. No pin was lost.
+In the three studies for which it was noted, the longest waits for an acknowledgment were 2.2, 6.2 and 8.5 s. The second followed kills of all three ranks, and the third a killed leader and a paused one.
+Short disks, cuts and power were left to the layouts and to the campaign's `pins`, `too-wet`, `full-disks`, `all-together` and `sectors`.
+
+| Also checked | Result |
+|---|---|
+| Three studies of `48d7a039` | The two that were stopped gave the same bits for every map after the upgrade. The one that was killed under load had every acknowledged run. All went on under faults. |
+| 126 kinds of question, twice, 40 of them while runs arrived | All matched NumPy, or lay within their bounds. The study had two sets of weights, scenarios, withdrawn and absent runs, dry marks, footprints and short runs. |
+| Conditions on texts | [Wrong](bugs/a-text-in-a-condition-is-read-as-a-parameter.md), and mended. |
+| Freeboards, arrival times, `per_year`, `--which-run`, `--nearest` and annual maxima | All matched NumPy. |
+| 21 windows of a live or stopped study, four rasters, and a deflated `maps.nc` | All matched NumPy, or the window's own NetCDF file. Five rasters from two archives matched the study's. |
+| An import of a run that was saved again | It was left out when compressed, narrowed, flipped, transposed or given another fill value. With its NaN replaced by the field's `missing`, it counted twice, since the file's values differ. |
+| A stopped solver that holds the neighbours' socket | Each later run took 0.25 s more, until that solver died. A forked child did not keep the socket. |
+
+The checks of another user and another study at that socket were only read. A dataset has bounds for a rounded field's exceedance, but none for its rate.
+
+**Not checked:** a long absence of one of three large servers, more than six ranks, restores, the launcher's files, the feed, the page, stratified intervals and total indices.
+
 ## Earlier figures
 
 ### The campaign, for twins, relays and first disks
