@@ -103,7 +103,7 @@ def _steps_in(
 def digest_of_values(run: Finished, options: list[str], job: dict[str, Any]) -> str:
     """The same however the arrays are saved, even in single precision. Empty if that is unknown.
 
-    `options` are the feed's --field.
+    `options` are the feed's --field. The job's `dry_values` count as NaN.
     """
     arrays = []
     try:
@@ -113,7 +113,8 @@ def digest_of_values(run: Finished, options: list[str], job: dict[str, Any]) -> 
                 with contextlib.suppress(NoSuchArray), np.errstate(over="ignore"):
                     for _, _, step in _steps_in(_files_of(run, source), name, source, job):
                         values = np.ma.filled(step.values.astype("<f4"), np.nan)
-                        values[np.isnan(values)] = np.nan  # which has many forms, as has zero
+                        dry = np.isin(values, np.array(job["dry_values"][source.field], "f4"))
+                        values[dry | np.isnan(values)] = np.nan  # which has many forms, as has zero
                         digest.update(np.ascontiguousarray(values + np.float32(0)).data)
                     arrays.append(digest.digest())
     except Exception:  # the feed will say why, if it cannot read them either

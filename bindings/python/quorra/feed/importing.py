@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import copy
 import itertools
 import json
+import math
 import os
 import signal
 import sys
@@ -315,6 +317,18 @@ class _Import:
         self._left_out += ((one, fault) for one, fault in zip(found, faults) if fault)
         return self._with_values([one for one, fault in zip(found, faults) if not fault])
 
+    def _dry_values(self) -> dict[str, list[float]]:
+        """For each field, the numbers that a file may hold in place of NaN."""
+        if self._has_own_file:
+            described = self._api().json("/v1/study")["fields"]
+            marks = {one["name"]: [one.get("dry_mark") or 0] for one in described}
+        else:
+            marks = {
+                name: [one.get("missing", 0), one.get("fill_value", math.nan)]
+                for name, one in self._record.keys["fields"].items()
+            }
+        return collections.defaultdict(list, marks)
+
     def _with_values(self, found: list[Finished]) -> list[Finished]:
         known = {entry.digest: entry.values for entry in self._record.entries}
         for one in found:
@@ -322,6 +336,7 @@ class _Import:
         if not (unread := [index for index, one in enumerate(found) if not one.values]):
             return found
         self._choose_fields()
+        self._job["dry_values"] = self._dry_values()
         options, cores = self._field_options(found[0]), len(os.sched_getaffinity(0))
         load_readers(found[0].files(self._within(found[0])))
 
