@@ -175,7 +175,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Tests that failed now and then](flaky-tests.md): why load hides races, and stalls show them.
 - [The site and the checks](site-and-checks.md): what clang-tidy costs and found, and counting lines in killed processes.
 - [The time that a build takes](build-time.md): a macro that cost a third, batches, ccache, and why there is no precompiled header.
-- [Where a paced study's time goes](paced-profile.md): the long tail after frozen keys, and why the lead over Melissa was not reached.
+- [Where a paced study's time goes](paced-profile.md): the long tail after frozen keys, the three promises beside Melissa, and why the bars were not reached.
 - [Many steps and fields](many-steps.md): shared frames, what is paid for each slab, and bundles of steps.
 - [What is paid by the second](by-the-second.md): heartbeats, etcd and wake-ups, once the fold is cheap.
 - [One log for all of a rank's shards](shared-append.md): three appends in place of 32, within the plan's disk.

@@ -178,7 +178,7 @@ The estimator alone, over 2,000 runs with 9 ahead, took 1.50 ns a value on norma
 ## The figures of 0.3.0
 
 Each column is one run of `83feaf1` at full size, on a Zen 5 that did little else. The three ran one after another, and Melissa was timed with the first.
-[`bench/results/paced.json`](../bench/results/paced.json) has every figure. 0.2.0's column is from another idle machine.
+`bench/results/paced.json` had every figure at `dea97ece`. 0.2.0's column is from another idle machine.
 
 | Figure | Quorra | With `error = 2` | Melissa | 0.2.0 | Bar | |
 |---|---|---|---|---|---|---|
@@ -209,3 +209,58 @@ at that size, so compare these rows only with each other, and trust no differenc
 | `--avx2` | 90 | 4.14 | 2.1 | 0.22 |
 | `--precision float64`, with files in memory | 78 | 8.10 | 3.4 | 0.76 |
 | `--family spillway` | 83 | 1.47, against a bar of 2.4 | 1.0 | 5.0 |
+
+## Three promises beside Melissa
+
+**The problem.** The aim for a flood at 1 cm is three times Melissa's speed, and only a prototype had been timed. Its windows had a quarter too few counts.
+[The manual](../docs/evidence/melissa.md#results) has the results. They replace those of the busy Zen 5 above, where the default gave 0.64 to 0.81 of Melissa.
+
+### What the benchmark had missed
+
+It already put the mean cost of the study's checkpoints in place of the windows' own. That is needed: on the flood, three windows had no count and two had many, which together made 137% of the mean. Four things were still wrong.
+
+| Fault | Mend | Its size on the flood |
+|---|---|---|
+| A hurried rank lets its logs grow to twice their length, and so counts less often. | After every ten runs, the clock waits until no checkpoint is being written. | Not measured by itself |
+| The study stopped at its last window, before its largest states. | Every run is played. | Not measured by itself |
+| The logs that were left at the end were never charged. | Their count is added. | 3 ms a run, of 106 |
+| Other threads send, receive and delete checkpoints, and that stayed in the windows by chance. | The correction is scaled by what a checkpoint costs in all, as measured at the close. | 18% of the correction |
+
+The flood's trial came before the last mend, which would have raised its figure by 2%.
+
+**One fault is left.** Hurried runs share records. In one pair of 130-run studies, counting took 42 ms a run when every run was paced, and 38 when 80 were hurried.
+So a wholly hurried log may be a sixth cheaper to count, which is about 5% of the total. Only a study that is paced throughout would settle it.
+
+### The trials
+
+They ran on `da39d502`, with `--threads 2 --no-sink`. The ranks were pinned to four cores, which other work also used. The default's two trials ran at once, and so did the last three.
+Melissa was timed by the benchmark's own `time_melissa` while they ran, usually with 100 runs in flight.
+
+| Promise | Options of `paced`, with `--family valley` for the flood |
+|---|---|
+| 1 cm, on the flood | `--absolute-error 0.01 --cells 150000 --window-s 40` |
+| The default | `--cells 83500 --concurrency 100 --window-s 40` |
+| `--error 2`, and `--absolute-error 0.01` on noise | `--cells 25000 --concurrency 100 --runs 1000 --windows 300,900 --window-s 30` |
+| 1 cm, on the flood, at the full share | `--absolute-error 0.01 --runs 130 --windows '' --window-s 40` |
+
+A second trial of the flood was stopped before its end, for want of disk, so its answers were not checked. Its ranks took 105, 42, 105, 53 and 139 ms a run in the five windows, where the first took 107, 39, 105, 46 and 113.
+Melissa slowed in those minutes too, from 103 million to 84.
+
+**Unpaced figures do not predict this one.** All the processor time of the first trial, most of which was hurried, comes to 227 million values a CPU-second. At the real pace it is 169, since each run then has its own epoch and finds the caches cold.
+
+### Where the flood's time goes
+
+This is an estimate for the full share. Counting is scaled from the whole study at 45%. The rest is from runs 40 to 80 of two short trials at the full share, one of them under `perf`, whose ranks took 60 and 70 ms.
+
+| ms a run, of 40 million values | | Its largest parts |
+|---|---|---|
+| Counting logs, with the checkpoints' transfer and the last count | 82 | In its own threads: increments 27%, the kernel 26%, decoding 18%, checksums 8%, copies 7%, and the old and new counts 7% |
+| The ranks' loops | about 46 | Sending and receiving are nearly a third, the cipher a fifth, and checking parts a twelfth. |
+| Making records | about 11 | Copies, sorting by strip, and checksums |
+| Syncing them | about 8 | The kernel, and checksums |
+| Coordinators, etcd and the supervisor | 25 | |
+| **All** | **172** | Melissa took 410 at this share, in one window. That is 2.4 times as much, or 2.3 with the records' fault above. |
+
+Three times Melissa would be 137 ms. No function takes more than about a tenth of the whole, so **we mended nothing.** The largest is the increments, which [cannot be made faster](binned-write-path.md#what-failed).
+The ranks' 55 ns a value with `error = 2` is over twice what [unpaced studies](binned-write-path.md#beside-the-last-release-again) take. The share was small and the study short, and we did not profile it.
+Coordination is shared among 48 ranks in Lockgate, and not two. With none at all, the estimate would still be only 2.8.
