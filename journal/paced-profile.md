@@ -262,5 +262,6 @@ This is an estimate for the full share. Counting is scaled from the whole study 
 | **All** | **172** | Melissa took 410 at this share, in one window. That is 2.4 times as much, or 2.3 with the records' fault above. |
 
 Three times Melissa would be 137 ms. No function takes more than about a tenth of the whole, so **we mended nothing.** The largest is the increments, which [cannot be made faster](binned-write-path.md#what-failed).
-The ranks' 55 ns a value with `error = 2` is over twice what [unpaced studies](binned-write-path.md#beside-the-last-release-again) take. The share was small and the study short, and we did not profile it.
 Coordination is shared among 48 ranks in Lockgate, and not two. With none at all, the estimate would still be only 2.8.
+
+The ranks' 55 ns a value with `error = 2` is over twice what [unpaced studies](binned-write-path.md#beside-the-last-release-again) take. The share was small and the study short, and we did not profile it.
