@@ -65,6 +65,41 @@ Three ranks took 10 runs a second, of 3.6 million binned values. A control group
 | 60% of its memory | The rank was not killed, and no run waited 4 s. |
 | 25% | The kernel killed it 14 times. Its shards moved away, and no run waited 1 s. |
 
+## One of three servers is lost
+
+Three real servers took 20 runs a second, each 10 MB of codes in 48 shards, and one was killed. After 246 runs nothing was acknowledged for about 70 s, until the survivors had copied its shards.
+Each held only 0.87 GB of handoffs, of 2 GB allowed. **The limit was a count:** a keeper took at most 4,096 handoffs, because every report listed them all, and each run gave it 16.
+In true Lockgate the bytes would have stopped it first: the default was 8.7 GB, which is about 90 s of runs.
+
+| Change | Why |
+|---|---|
+| Only the first report on a link lists every handoff. A keeper takes 131,072, and searches them less often when it has many. | The count. Later reports list what came and what went, so a repeated one is harmless. They also give the total, and the leader hangs up if its own differs. |
+| If most of a run is binned, handoffs may have what the shards leave, up to half of the disk. | The bytes. What is kept free in advance has not changed, nor has a recovery's ration. |
+| A keeper leaves room only for shards that it lacks. | Each of two survivors holds everything, yet left room for as much again. The real keepers were shut again half a minute after the copies were made, we suppose for this. |
+| After 30 s, a repair no longer gives way to commits. | It was held to 160 MB/s while 100 MB/s of new records came. The stall used to lift that limit. This is calculated, and was not measured. |
+| Among `replicas` + 1 ranks, lateness does not count while one is down or takes new copies. | Of two survivors, one is always the later. It was shed 4 s after the third came back, as soon as there was an heir. |
+
+The `Outage` scenarios fail with the old count, and without the last rule. On one busy machine, three ranks then took 20 small runs a second, in 48 shards. One was killed, and the syncs of the survivors' new copies were held up.
+
+| One trial each | Copies held up for | Handoffs on each keeper, calculated | Longest gap | Answers |
+|---|---|---|---|---|
+| Before | 60 s | 4,096 | 50 s | right |
+| After | 150 s | 48,000 | 0.6 s | right |
+| After, with 12 runs a second of ten times the size | 35 s | 6,700 | 1.0 s | right |
+
+Both times the copies were current within 8 s of their release, while the runs went on. Nobody was shed when the third rank came back, before the change or after.
+
+**What remains of this.** None of it has been tried at Lockgate's bytes.
+
+- A repair needs disk for all the runs that come meanwhile: in Lockgate about 6 GB a minute on each survivor. Each run is then there twice, as a handoff and in the new copy's log.
+  A new copy could instead take the log from the present epoch on, and fetch its history afterwards. That changes what counts as a copy, so it belongs in the model first.
+- All of a rank's new copies are made side by side, and no handoff goes until the last is current. One after another, with each shard's handoffs deleted as it is done, they would need a quarter to a half of that room.
+  A download would also be shorter, and so less likely to begin again because its source has replaced the checkpoint.
+- A keeper that restarts reads every handoff first, which after a long repair is tens of gigabytes. It could read only their headers, as it does for logs.
+- A server that only reboots loses its shards at once, and is given them again later.
+- The server that came back was twice shed for "progress in copying or loading", each time 27 or 28 s after a restart or a move, while it was being given shards back. Its logs do not say why the copies stood still.
+  `CopyWatch` sees no progress in a download that has begun again, or in a copy that only keeps pace. A stuck copy that no shard is short of should be given up, and its rank left alone.
+
 ## Open
 
 - Three servers can still shed one for a few stalls of two or three seconds in a row, although the other two must then hold everything.

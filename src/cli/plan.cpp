@@ -188,7 +188,12 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
       {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
       {"rank_pinned_disk_bytes", pinned_disk(study, needs, runs_per_s)},
-      {"rank_handoff_bytes", ample.handoffs},
+      {"rank_handoff_bytes", study.server.handoff_disk ? ample.handoffs : ample.usual_handoffs},
+      // Each copy that the lost rank held has a keeper among the others.
+      {"rank_outage_bytes_per_minute",
+       ranks > study.server.replicas
+           ? 60 * needs.run * runs_per_s * study.server.replicas / ranks / but_one
+           : 0},
       {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
       {"solver_ranks", solver_ranks},
       {"solver_rank_memory_bytes", needs.run / senders},
@@ -258,24 +263,26 @@ void print_plan(const study::Study& study, const Options& options, const json& p
              readable_time(plan["duration_s"]));
   fmt::print(
       "{}\n",
-      aligned({{"Servers", "each rank", fmt::format("all {}", study.server.ranks)},
-               {"  estimator state", size("rank_state_bytes"), size("state_bytes")},
-               each_and_all("  least memory", "rank_least_memory_bytes"),
-               each_and_all("  in use while all goes well, about", "rank_usual_memory_bytes"),
-               each_and_all("  staging, to hold every run in flight", "rank_full_staging_bytes"),
-               each_and_all(
-                   fmt::format("  most memory, with {} of staging", size("rank_staging_bytes")),
-                   "rank_most_memory_bytes"),
-               {"  the same, while a rank is out", size("rank_failover_memory_bytes"), ""},
-               {"  the same, without one host of three", size("rank_host_loss_memory_bytes"), ""},
-               each_and_all("  disk, with replicas", "rank_disk_bytes"),
-               {"  the same, while a rank is out", size("rank_failover_disk_bytes"), ""},
-               {"  the same, with the shortest logs", size("rank_least_disk_bytes"), ""},
-               {"  more disk, while readers pin epochs", size("rank_pinned_disk_bytes"), ""},
-               {"  disk for handoffs, if there is room", size("rank_handoff_bytes"), ""},
-               each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
-               {"  flows", "", shown(plan["flows"])},
-               {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
+      aligned(
+          {{"Servers", "each rank", fmt::format("all {}", study.server.ranks)},
+           {"  estimator state", size("rank_state_bytes"), size("state_bytes")},
+           each_and_all("  least memory", "rank_least_memory_bytes"),
+           each_and_all("  in use while all goes well, about", "rank_usual_memory_bytes"),
+           each_and_all("  staging, to hold every run in flight", "rank_full_staging_bytes"),
+           each_and_all(
+               fmt::format("  most memory, with {} of staging", size("rank_staging_bytes")),
+               "rank_most_memory_bytes"),
+           {"  the same, while a rank is out", size("rank_failover_memory_bytes"), ""},
+           {"  the same, without one host of three", size("rank_host_loss_memory_bytes"), ""},
+           each_and_all("  disk, with replicas", "rank_disk_bytes"),
+           {"  the same, while a rank is out", size("rank_failover_disk_bytes"), ""},
+           {"  the same, with the shortest logs", size("rank_least_disk_bytes"), ""},
+           {"  more disk, while readers pin epochs", size("rank_pinned_disk_bytes"), ""},
+           {"  disk for handoffs, if there is room", size("rank_handoff_bytes"), ""},
+           {"  handoffs, each minute of a rank's repair", size("rank_outage_bytes_per_minute"), ""},
+           each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
+           {"  flows", "", shown(plan["flows"])},
+           {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
   if (std::ranges::any_of(study.fields,
                           [](const auto& field) { return field.error.has_value(); })) {
     fmt::print(

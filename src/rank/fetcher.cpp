@@ -16,6 +16,8 @@ constexpr uint32_t kMostAppending = 2;
 // While a commit is under way, all of a rank's new copies together begin a transfer this often.
 // Unchecked, they take the disks and the network from the handoffs that stand in for them.
 constexpr Duration kBetweenTransfers = 25ms;
+// A longer repair goes at full speed, or it might never gain on the runs that are handed off.
+constexpr Duration kLongRepair = 30s;
 // Behind so many runs there is always a commit, and only finishing the copies can shorten the wait.
 constexpr size_t kLongQueue = 16;
 // A copy that lacks no more epochs than this is about to be placed.
@@ -84,8 +86,12 @@ void Fetcher::reconcile(bool committing) {
   const auto is_new = [this](const wire::Copy& copy) {
     return !context_.appended().holds(context_.name(), copy.shard);
   };
+  const auto is_repair = [&](const wire::Copy& copy) { return copy.urgent && is_new(copy); };
+  const Time now = context_.loop.now();
+  if (std::ranges::none_of(context_.directive.copies, is_repair)) repair_began_ = now;
   between_transfers_ =
-      committing && context_.directive.sealed.size() < kLongQueue
+      committing && now - repair_began_ < kLongRepair &&
+              context_.directive.sealed.size() < kLongQueue
           ? kBetweenTransfers * std::ranges::count_if(context_.directive.copies, is_new)
           : Duration{};
   find_copies_without_room();

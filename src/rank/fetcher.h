@@ -94,7 +94,8 @@ class Fetcher {
   std::map<ShardId, Fetch> fetches_;
   std::vector<ShardId> without_room_;
   uint32_t room_for_copies_ = 0;
-  Duration between_transfers_{};  // of one new copy
+  Time repair_began_ = context_.loop.now();  // since when it has had urgent new copies to make
+  Duration between_transfers_{};             // of one new copy
   HandoffFetcher handoffs_{context_, [this](const RankName& rank) { return channel_to(rank); }};
 };
 

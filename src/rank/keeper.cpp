@@ -15,13 +15,15 @@ constexpr Duration kAwaitSenderFor = 1s;
 constexpr Duration kBetweenScrubs = 1s;
 // Small handoffs share a file until it has this much. Larger ones are better written side by side.
 constexpr uint64_t kBytesWorthAFile = 2 << 20;
+// The search for spent handoffs looks at them all, so it rests this long for each thousand.
+constexpr Duration kRestAfterSweep = 20ms;
 
 }  // namespace
 
 Keeper::Keeper(RankContext& context, protocol::InboundChannels& inbound)
     : context_(context), inbound_(inbound) {
-  FoundHandoffs found = recover_handoffs(context.volume);
-  kept_ = std::move(found.sound);
+  const FoundHandoffs found = recover_handoffs(context.volume);
+  for (const auto& [id, extent] : found.sound) add(id, extent);
   for (const std::string& file : found.unreadable_files) unreadable_[file];
 }
 
@@ -96,7 +98,7 @@ void Keeper::write(const Runs& runs) {
     for (const auto& [id, run] : runs) arrivals_.erase(id);
     for (const auto& [id, extent] : *written) {
       QUORRA_CHECK(sound && !kept_.contains(id));
-      kept_[id] = extent;
+      add(id, extent);
       context_.stats.values_kept += context_.config.layout.run_values({id.shard, id.shard + 1});
     }
   });
@@ -120,7 +122,7 @@ void Keeper::read(Lane lane, wire::HandoffId id, std::function<void(const Buffer
             !sound && found != kept_.end() && found->second.file == file) {
           spdlog::warn("a handoff of shard {} is damaged here", id.shard);
           ++context_.volume.damage_found;
-          kept_.erase(found);
+          drop(found);
           const auto [entry, is_new] = unreadable_.try_emplace(file);
           auto& [last_epoch, handoffs] = entry->second;
           last_epoch.reset();
@@ -170,7 +172,7 @@ void Keeper::retry_unreadable(bool caught_up) {
       [this, found, needless](bool) {
         retry_at_ = context_.loop.now() + kBetweenScrubs;
         for (const auto& [id, extent] : found->sound) {
-          if (!arrivals_.contains(id)) kept_.try_emplace(id, extent);
+          if (!arrivals_.contains(id)) add(id, extent);
         }
         for (const auto& [name, may_go] : needless) {
           if (may_go || !found->unreadable_files.contains(name)) unreadable_.erase(name);
@@ -190,7 +192,21 @@ bool Keeper::spent(wire::HandoffId id, bool caught_up) const {
          attempt->epoch <= context_.progress_of(id.shard).replicated;
 }
 
+void Keeper::add(wire::HandoffId id, const HandoffExtent& extent) {
+  if (!kept_.try_emplace(id, extent).second) return;
+  file_bytes_ += extent.bytes;
+  changes_.insert(id);
+}
+
+HandoffExtents::iterator Keeper::drop(HandoffExtents::iterator handoff) {
+  file_bytes_ -= handoff->second.bytes;
+  changes_.insert(handoff->first);
+  return kept_.erase(handoff);
+}
+
 void Keeper::delete_spent(bool caught_up) {
+  if (context_.loop.now() < sweep_at_) return;
+  sweep_at_ = context_.loop.now() + std::ssize(kept_) / 1000 * kRestAfterSweep;
   std::set<std::string> names;
   for (const auto& [id, extent] : kept_) {
     if (spent(id, caught_up)) names.insert(extent.file);
@@ -199,7 +215,8 @@ void Keeper::delete_spent(bool caught_up) {
   for (const auto& [id, extent] : kept_) {
     if (!spent(id, caught_up)) names.erase(extent.file);  // they may share it
   }
-  std::erase_if(kept_, [&](const auto& handoff) { return names.contains(handoff.second.file); });
+  for (auto it = kept_.begin(); it != kept_.end();)
+    it = names.contains(it->second.file) ? drop(it) : std::next(it);
   std::erase_if(names, [this](const std::string& name) { return unreadable_.contains(name); });
   if (!names.empty()) remove(std::move(names));
 }
@@ -226,9 +243,13 @@ uint64_t Keeper::most_bytes(ShardId shard, uint64_t code_bytes) const {
 }
 
 // A handoff goes only once its shard's copies are current, so it must not take the room for those.
+// Beyond what the plan set aside, it leaves that room for every rank that shares the disk.
 bool Keeper::has_disk_for(uint64_t bytes) const {
-  return file_bytes_ + arriving_bytes_ + bytes <= context_.space.handoff_budget() &&
-         context_.space.can_spare(double(arriving_bytes_ + bytes + room_for_copies_)) &&
+  const uint64_t total = file_bytes_ + arriving_bytes_ + bytes;
+  const uint32_t heirs =
+      total > context_.config.free_for_handoffs ? context_.config.ranks_on_disk : 1;
+  return total <= context_.space.handoff_budget() &&
+         context_.space.can_spare(double(arriving_bytes_ + bytes + heirs * room_for_copies_)) &&
          kept_.size() + arrivals_.size() < protocol::kMostHandoffs;
 }
 
@@ -269,8 +290,7 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
     if (!arrival.writing && arrival.run->whole()) write_arrived(id.token);  // if a sender has left
   }
   drop_unwanted_arrivals();
-  file_bytes_ = arriving_bytes_ = 0;
-  for (const auto& [id, extent] : kept_) file_bytes_ += extent.bytes;
+  arriving_bytes_ = 0;
   for (const auto& [id, arrival] : arrivals_) arriving_bytes_ += arrival.bytes;
   // If the copies could not be made anyway, nothing is gained by refusing every handoff.
   const double room = std::max(context_.space.room() + double(file_bytes_), 0.0);
@@ -305,10 +325,15 @@ void Keeper::heartbeat() {
     inbound_.send_if_idle(channel_id, wire::Alive{});
 }
 
-std::vector<wire::HandoffId> Keeper::kept() const {
-  std::vector<wire::HandoffId> ids;
-  for (const auto& [id, extent] : kept_) ids.push_back(id);
-  return ids;
+void Keeper::report(wire::Report& report, bool only_changes) {
+  if (only_changes) {
+    for (const wire::HandoffId id : changes_)
+      (kept_.contains(id) ? report.handoffs : report.handoffs_gone).push_back(id);
+    report.handoffs_in_all = uint32_t(kept_.size());
+  } else {
+    for (const auto& [id, extent] : kept_) report.handoffs.push_back(id);
+  }
+  changes_.clear();
 }
 
 }  // namespace quorra::rank

@@ -31,7 +31,9 @@ class Keeper {
   void reconcile(bool caught_up, uint64_t room_for_copies);
   void heartbeat();
 
-  std::vector<wire::HandoffId> kept() const;
+  // Lists the handoffs that have come or gone since the last call, or else all that it keeps.
+  void report(wire::Report& report, bool only_changes);
+  bool has_news() const { return !changes_.empty(); }
   // The budget has been used up, and the late shards have not caught up since.
   bool shut() const { return shut_; }
   // Whether any handoff is arriving, or has yet to be synced.
@@ -63,6 +65,9 @@ class Keeper {
   bool spent(wire::HandoffId id, bool caught_up) const;
   bool wanted(wire::HandoffId id) const;
   bool has_disk_for(uint64_t bytes) const;
+  // Only these change `kept_`.
+  void add(wire::HandoffId id, const HandoffExtent& extent);
+  HandoffExtents::iterator drop(HandoffExtents::iterator handoff);
   void delete_spent(bool caught_up);
   void drop_unwanted_arrivals();
   void grant(protocol::ChannelId channel_id, Sender& sender);
@@ -82,14 +87,15 @@ class Keeper {
   const protocol::RunSizes sizes_{context_.config.layout};
   uint64_t largest_asked_ = most_bytes(0, 0);  // of any handoff
   HandoffExtents kept_;
+  std::set<wire::HandoffId> changes_;  // since the last report
+  Time sweep_at_;
   std::map<std::string, UnreadableFile> unreadable_;
   Time retry_at_;
   std::map<protocol::ChannelId, Sender> senders_;
   std::map<wire::HandoffId, Arrival> arrivals_;
   uint64_t last_serial_ = 0;
-  // These two are counted afresh by each reconcile().
   uint64_t file_bytes_ = 0;
-  uint64_t arriving_bytes_ = 0;
+  uint64_t arriving_bytes_ = 0;  // counted afresh by each reconcile()
   uint64_t room_for_copies_ = 0;
   bool shut_ = false;
   wire::HandoffId last_scrubbed_;

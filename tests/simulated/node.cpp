@@ -88,6 +88,7 @@ void Node::offload(Lane lane, Task work, Task done) {
   const Duration delay = lane == Lane::kBackground   ? background_delay + background_queue
                          : lane == Lane::kCheckpoint ? background_delay
                          : lane == Lane::kLoad       ? load_delay
+                         : lane == Lane::kCopy       ? copy_delay
                          : lane == Lane::kCompute    ? compute_delay
                          : lane == Lane::kCommitDisk ? commit_disk_delay
                                                      : Duration{};

@@ -65,6 +65,7 @@ class Node final : public Loop, public Network {
   Duration compute_delay{};     // likewise
   Duration commit_disk_delay{};
   Duration load_delay{};  // likewise
+  Duration copy_delay{};  // likewise
 
   Time now() const override { return world().read_clock() - time_lost_; }
   uint64_t random() override { return world().random(); }

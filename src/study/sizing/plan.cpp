@@ -31,6 +31,7 @@ constexpr double kUsualShareOfEstimate = 0.2;
 constexpr double kHandoffRuns = 96;
 constexpr double kLeastHandoffBytes = 2e9;     // since small runs may end by the dozen each second
 constexpr double kFreeDiskForHandoffs = 0.25;  // the shards' own files matter more
+constexpr double kMostDiskForHandoffs = 0.5;   // while binned shards are copied
 constexpr double kUsableDisk = 0.95;           // the rest is for the ledger, etcd and text logs
 constexpr double kLedgerBytes = 64e6;
 constexpr double kCheckpointsUnderWay = 3;    // one that a rank writes, and two that it fetches
@@ -142,6 +143,12 @@ RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, 
   while (study.server.checkpoint_log_ratio == 0 && disk.log_ratio < kUsualLogRatio &&
          left_by(disk.log_ratio + kStep) >= double(disk.handoffs)) {
     disk.log_ratio += kStep;
+  }
+  // A dead rank's binned shards take minutes to copy, and every run is handed off meanwhile. Those
+  // handoffs need no folding, so they may have whatever the shards' own files leave.
+  if (study.server.handoff_disk == 0 && 2 * at_most.logged_as_sent > at_most.run) {
+    const double left = std::min(left_by(disk.log_ratio), kMostDiskForHandoffs * room);
+    disk.handoffs = uint64_t(std::max(double(disk.handoffs), left));
   }
   const double checkpoint = checkpoint_bytes(needs);
   disk.reserve = uint64_t(std::clamp((1 - kUsableDisk) * room / 2, checkpoint,

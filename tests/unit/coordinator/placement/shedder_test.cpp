@@ -74,6 +74,32 @@ TEST_F(ShedderTest, TheHeirOfAShedRankMayBeLateForAFewSeconds) {
   EXPECT_THAT(shed(), ElementsAre("c"));
 }
 
+TEST_F(ShedderTest, OneOfThreeRanksIsShedOnlyOnceTheRepairOfAnotherIsOver) {
+  set_ranks("abc");
+  seen.ranks["a"] = {.down = true};
+  watch(1min, {{"c", "", 1s}});
+  seen.ranks["a"] = {.up = true, .heard = true};
+  watch(1s, {{"c", "", 1s}});
+  seen.ranks["a"].takes_copies = true;
+  watch(1min, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), IsEmpty());
+  seen.ranks["a"] = {.holder = true, .up = true, .heard = true};
+  watch(5s, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
+TEST_F(ShedderTest, ARepairExcusesNobodyAmongManyRanksOrOnceItIsStuck) {
+  seen.ranks["a"].takes_copies = true;
+  watch(5s, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+
+  shedder = Shedder(2);
+  set_ranks("abc");
+  seen.ranks["a"].takes_copies = seen.ranks["a"].stuck = true;
+  watch(5s, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
 TEST_F(ShedderTest, PeersWithABacklogOrWithoutDiskTakeOnOnlyTheShardsOfARankThatStaysLate) {
   seen.ranks["c"].copies_fit_elsewhere = false;
   watch(25s, {{"c", "", 1s}});

@@ -28,6 +28,23 @@ TEST(DiskOfRank, ASmallerDiskStillHoldsHandoffsAndItsPartOfADeadRanksShards) {
   }
 }
 
+TEST(DiskOfRank, HandoffsOfBinnedFieldsMayHaveWhatTheShardsLeave) {
+  constexpr Needs kBinned{.run = 1e9,
+                          .staging = 3e11,
+                          .log = 4e12,
+                          .shards = 48,
+                          .only_on_disk = 4e11,
+                          .logged_as_sent = 1e9};
+  const Study study{.runs = {.count = 4000, .concurrency = 300}};
+  const RankDisk disk = disk_of_rank(study, kBinned, 3, 1e12);
+  EXPECT_EQ(disk.handoffs, 5e11);
+  EXPECT_LT(disk.usual_handoffs, 1e10) << "or the rank would always be short of disk";
+  EXPECT_LT(disk_of_rank(study, kBinned, 3, 2e11).handoffs, 1e11);
+
+  const RankDisk estimated = disk_of_rank({}, kNeeds, kRanks, 1e12);
+  EXPECT_EQ(estimated.handoffs, estimated.usual_handoffs);
+}
+
 TEST(DiskOfRank, WhatTheStudyFileSaysStands) {
   const Study study{.server = {.handoff_disk = 1000, .checkpoint_log_ratio = 3}};
   const RankDisk disk = disk_of_rank(study, kNeeds, kRanks, 24e9);
