@@ -119,3 +119,15 @@ supervisor also takes a stored edit to the ledger, for the sake of `--no-wait`, 
 came first. The command said that the edit was refused, and when the user put the old command back, that was overruled as "another copy's" edit.
 Pausing the command until the servers were healthy repeated this. `quorra run` was safe, because the supervisor waits for the holder of
 `locks/run`. A `quorra up` that changes the model now holds `locks/model` for the same purpose.
+
+## A port that was free at only one address
+
+Two tests of relays took any free port at 127.0.0.2, and then listened on the same port at 127.0.0.1, where another test once had it. With 2,000
+ports of 127.0.0.1 in use, 27 of 150 tries of the relays' tests failed. They now reserve a port at every address first, and none of 150 failed.
+
+## What stalls did not explain
+
+With `scripts/shake`'s library, we ran about 1,300 of the shorter tests once each. One failure remains unexplained:
+`test_the_study_resumes_with_its_own_nodes[run_that_names_no_host]` failed once, its output was not kept, and 15 more tries passed. Its checkout was
+being updated at that moment. `test_a_solvers_own_libraries_are_not_the_watchers` always fails under that library, which needs the `libstdc++` that
+the test spoils.

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "platform/http/server.h"
+#include "platform/os/address.h"
 #include "platform/os/certificates.h"
 
 namespace quorra::api {
@@ -31,7 +32,6 @@ class FakeCoordinator {
                    }});
   }
   std::string url() const { return server_.url(); }
-  std::string address() const { return url().substr(url().rfind('/') + 1); }
 
   std::atomic<int> requests = 0;
 
@@ -54,8 +54,10 @@ TEST(ApiClient, SendsNothingToAnotherStudysCoordinator) {
 }
 
 TEST(ApiClient, SendsNothingToWhoeverTakesThePortOfTheLeaderThatItKnew) {
-  std::optional<FakeCoordinator> ours(std::in_place, kOurs, kTruth);
-  const std::string address = ours->address();
+  HostPort port{"127.0.0.1"};
+  const Descriptor reserved = bind_socket(port);  // or another program could take it in between
+  const std::string address = port.text();
+  std::optional<FakeCoordinator> ours(std::in_place, kOurs, kTruth, address);
   ApiClient client(access_to({ours->url()}), 0ms);
   client.post("/v1/drain", {});
   ours.reset();
