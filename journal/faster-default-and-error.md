@@ -8,6 +8,10 @@ ran at the same time on one core, which makes them agree to about 2%. Compare on
 
 ## Fewer, wider shards
 
+**This change and the next were taken out again.** They are `d59c23f9` and `b8d9802a`. On an idle AMD EPYC, three times in turn, `throughput` gave 110, 124 and 120 million values a CPU-second before them, and 121, 117 and 117 after.
+Its `ack_p99_s` was the same, and a rank took 6% more memory. The gain below was noise on a busy machine. Fewer shards also limit how far a study can grow. `throughput` had 24 slots anyway, and
+the one `paced` trial [below](#beside-050) showed no gain from them for 1.3 GB more a rank. The rest of these two sections describes them as they were built.
+
 A rank pays for each slab and each shard in every epoch, and had 16 shards however few the ranks. But a failed rank's shards can only go to the others, so more than one for each of those gains nothing.
 A rank now gets that many, but at least 4, and the study at least 16. So any study can grow to four times its ranks, and to 16. A shard still has at most 2 million series, so
 a restart or a move takes no longer for one shard than it does in a large study. Stored studies keep their shards.

@@ -35,7 +35,7 @@ With four more machines, the second trial reached 16 a second. The harness now s
 
 1. **Three servers have the processors and the disks for Lockgate, but these machines did not hold its pace.** In the third trial's first three minutes, they took 0.84 billion values a second while no host took over 20% of a server's time.
    Otherwise, which was over half of the time, they took 0.44 billion. Their cores were mostly idle then. We suppose that the tunnel, which takes a core of each machine, was the limit, but did not measure it alone.
-2. **Losing one of three servers all but stopped the acknowledgments for 70 s.** Two thirds of the shards were left with one copy, so their second copies were handoffs, which ran out of room in ten seconds.
+2. **Losing one of three servers all but stopped the acknowledgments for 70 s.** Two thirds of the shards were left with one copy, so their second copies were handoffs, which reached [their greatest number](saturation.md#one-of-three-servers-is-lost) in ten seconds.
    The study then waited until each survivor had copied 4.5 GB. At full size each would copy thirty times as much. With 44 servers the same fault cost 2.6 s, since the work was spread over 43.
 3. **The return was slow too.** The server had lost all its shards by then, and took three minutes to get nearly all of them back. Ranks were shed four times from its return on, for waits that the repair itself had caused.
 4. **Killing every server at once** stopped the acknowledgments for 6.3 s, of which about 2 s passed before they were started.

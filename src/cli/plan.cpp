@@ -128,7 +128,7 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
   const study::MemoryPlan memory(as_started, layout, study.runs.count);
   const uint32_t primaries = memory.primaries_among(ranks);
   const auto staging = [&](uint32_t among) {
-    const double pays = memory.roomy_staging(primaries);
+    const double pays = memory.buffered_staging(primaries);
     const double full = memory.slot(memory.primaries_among(among)) * at_once;
     return study.server.staging_memory ? pays : std::min(pays, full);
   };

@@ -22,11 +22,6 @@ constexpr uint64_t staging_that_pays(uint64_t bytes_per_run, uint64_t state, dou
       uint64_t(kLeastOfValues + coded_share * (kLeastOfCodes - kLeastOfValues)));
 }
 
-// On a host with memory to spare. Beyond the size of the state, more would save very little.
-constexpr uint64_t staging_if_roomy(uint64_t bytes_per_run, uint64_t state) {
-  return std::min(state, kMostRunsStaged * bytes_per_run);
-}
-
 // How many handoffs of this size a late primary asks for at once, and how many runs ahead. Each
 // round of asking takes about as long as an epoch, so with only a few small ones it would never
 // gain.

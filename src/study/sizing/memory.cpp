@@ -19,8 +19,7 @@
 namespace quorra::study {
 namespace {
 
-constexpr double kSpareMemoryForStaging = 0.5;   // the rest is for solvers and the file cache
-constexpr double kSpareMemoryForBatches = 0.25;  // for staging beyond what always pays
+constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
 constexpr double kSpareMemoryForOverflow = 0.25;
 constexpr double kSpareMemoryAheadOfRetries = 0.125;
 // Of a stated error's markers, for the room that each gap has left in its block.
@@ -241,13 +240,6 @@ double MemoryPlan::buffered_staging(uint32_t primaries) const {
                                   load.logged_as_sent / std::max(load.run, 1.0)));
 }
 
-double MemoryPlan::roomy_staging(uint32_t primaries) const {
-  if (study_.server.staging_memory) return double(study_.server.staging_memory);
-  const Load load = largest(primaries);
-  return std::max(buffered_staging(primaries),
-                  double(staging_if_roomy(uint64_t(std::ceil(load.slot)), uint64_t(load.state))));
-}
-
 // As primary and as backup.
 double MemoryPlan::worst_records_of_run(const Load& load) const {
   return study_.server.replicas * (kWorstRecordGrowth * load.slot + load.kept) *
@@ -439,15 +431,12 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
                keeps_to_budget ? 0
                                : std::min(load.overflow + kSpareMemoryForOverflow * spare,
                                           left / cost_of_overflow(load)));
-  const uint32_t usual = primaries_among(server.ranks);
-  const double buffered =
-      std::clamp(kSpareMemoryForBatches * spare, buffered_staging(usual), roomy_staging(usual));
   const auto of_values = [&](double bytes) { return uint64_t(std::ceil(bytes * values_share)); };
   return {.whole = uint64_t(memory),
           .most_loaded = most_loaded,
           .states_in_memory = in_memory,
           .staging = of_values(staging),
-          .buffered_staging = of_values(buffered),
+          .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
           .records = uint64_t(records(load, staging)),
           .overflow = uint64_t(planned + overflow),
           .waits_at_overflow = keeps_to_budget,

@@ -25,8 +25,6 @@ class MemoryPlan {
   double slot(uint32_t primaries) const { return largest(primaries).slot; }
   // For runs that their solvers keep: what the study file says, or else what pays.
   double buffered_staging(uint32_t primaries) const;
-  // What that grows to, on a host with memory to spare.
-  double roomy_staging(uint32_t primaries) const;
 
   // The most that a rank's process uses.
   double most(uint32_t primaries, double staging, unsigned threads) const;

@@ -28,21 +28,6 @@ TEST(LongSeries, ManyStepsOfFewCellsAreChargedByTheBundle) {
             7 * needs_of(study, layout).state);
 }
 
-TEST(Shards, FewRanksGetFewOfThemButCanGrowFourfoldAndToSixteen) {
-  for (const auto [ranks, each] :
-       {std::pair{1u, 16u}, {2, 8}, {3, 6}, {4, 4}, {8, 7}, {17, 16}, {48, 16}}) {
-    const uint64_t cells = uint64_t{ranks} * each * 4096;
-    EXPECT_EQ(study_of(cells, 20, ranks).fresh_layout().shards(), ranks * each) << ranks;
-  }
-}
-
-TEST(Shards, AreManyIfTheyWouldBeLargeOrAFieldIsBinned) {
-  EXPECT_EQ(study_of(1 << 20, 128, 4).fresh_layout().shards(), 64);
-  Study binned = study_of(1 << 18, 20, 4);
-  binned.fields[0].error = {0.01, 0};
-  EXPECT_EQ(binned.fresh_layout().shards(), 64);
-}
-
 class Lockgate : public testing::Test {
  protected:
   const Study study = study_of(8'000'000, 120, 48);
@@ -93,19 +78,6 @@ TEST_F(Lockgate, ThreadsLeaveRoomForThePlannedFailovers) {
               plan.primaries_among(among));
   }
   EXPECT_EQ(plan.threads({64, 256e9}, {4, 48}), 16);
-}
-
-TEST_F(Lockgate, MoreRunsAreStagedOnlyIfMemoryIsSpare) {
-  MemoryDemand demand{.primaries = std::vector<ShardId>(plan.primaries_among(48))};
-  std::iota(demand.primaries.begin(), demand.primaries.end(), 0);
-  const uint32_t share = demand.primaries.size();
-  const auto runs_staged = [&](double memory) {
-    const MemoryBudget budget = plan.divide(memory, 4, demand);
-    return std::min(budget.staging, budget.buffered_staging) / layout.run_bytes({0, share});
-  };
-  EXPECT_EQ(runs_staged(plan.most(share, 24 * plan.slot(share), 4)), 10);
-  EXPECT_EQ(runs_staged(16e9), 24);
-  EXPECT_EQ(runs_staged(1e12), 24);
 }
 
 TEST_F(Lockgate, StagingMakesWayForInheritedShards) {
