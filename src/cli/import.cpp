@@ -110,7 +110,12 @@ int import_runs(const std::string& path, const ImportOptions& options) {
   if (options.absolute_error) job["of_new_fields"]["absolute_error"] = *options.absolute_error;
   if (options.missing) job["of_new_fields"]["missing"] = *options.missing;
   if (study::StudyDirectory::holds_study(path)) {
-    job["has_command"] = !study::read_study(study::StudyDirectory(path)).runs.command.empty();
+    const study::Study stored = study::read_study(study::StudyDirectory(path));
+    job["has_command"] = !stored.runs.command.empty();
+    for (const auto& source : stored.sources) {
+      if (source.missing) job["stored_marks"][source.name]["missing"] = *source.missing;
+      if (source.fill_value) job["stored_marks"][source.name]["fill_value"] = *source.fill_value;
+    }
   } else {
     job["has_command"] = bool(keys["runs"]["command"]);
     study::StudyDirectory::check_vacant(path);

@@ -145,16 +145,24 @@ def test_a_run_that_is_saved_again_under_another_name_is_asked_about() -> None:
     assert_maps_of([0, 1, 2, 3, 0])
 
 
-@pytest.mark.parametrize("own_file", [False, True])
-@pytest.mark.parametrize("mark", [0, -9999])
+@pytest.mark.parametrize(
+    "mark, own_keys",
+    [
+        (0, ""),
+        (-9999, ""),
+        (0, "missing=0"),
+        (-9999, "missing=-9999"),
+        (-9999, "missing=0\nfill_value=-9999"),
+    ],
+)
 def test_a_run_that_is_saved_again_with_its_dry_mark_is_asked_about(
-    mark: int, own_file: bool
+    mark: int, own_keys: str
 ) -> None:
     save("runs/a.nc", np.where(flood(0) < 1, np.nan, flood(0)))
-    if own_file:
-        keys = f'name="a"\ncells=30\nsteps=4\nruns.count=2\n[fields.depth]\nmissing={mark}\n'
+    if own_keys:
+        keys = f'name="a"\ncells=30\nsteps=4\nruns.count=2\n[fields.depth]\n{own_keys}\n'
         Path("study.toml").write_text(keys)
-    imported("runs", "--study=study.toml" if own_file else f"--missing={mark}")
+    imported("runs", "--study=study.toml" if own_keys else f"--missing={mark}")
     shutil.rmtree("runs")
     save("runs/b.nc", np.where(flood(0) < 1, mark, flood(0)))
     assert "runs/b.nc: it has the same values as a.nc" in imported("runs", code=1)

@@ -7,7 +7,6 @@ import contextlib
 import copy
 import itertools
 import json
-import math
 import os
 import signal
 import sys
@@ -319,14 +318,12 @@ class _Import:
 
     def _dry_values(self) -> dict[str, list[float]]:
         """For each field, the numbers that a file may hold in place of NaN."""
-        if self._has_own_file:
-            described = self._api().json("/v1/study")["fields"]
-            marks = {one["name"]: [one.get("dry_mark") or 0] for one in described}
-        else:
-            marks = {
-                name: [one.get("missing", 0), one.get("fill_value", math.nan)]
-                for name, one in self._record.keys["fields"].items()
-            }
+        keys = self._job["keys"] if self._has_own_file else self._record.keys
+        fields = self._job.get("stored_marks") or keys.get("fields", {})
+        marks = {
+            name: [one[key] for key in ("missing", "fill_value") if key in one]
+            for name, one in fields.items()
+        }
         return collections.defaultdict(list, marks)
 
     def _with_values(self, found: list[Finished]) -> list[Finished]:
