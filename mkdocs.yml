@@ -10,15 +10,19 @@ nav:
   - Home:
       - README.md
       - docs/README.md
+  - Getting started:
+      - docs/start/install.md
+      - docs/start/tutorial.md
+      - docs/start/*.md
   - Guide:
-      - docs/guide/install.md
-      - docs/guide/tutorial.md
       - docs/guide/feed.md
       - docs/guide/choosing-an-error.md
       - docs/guide/cluster.md
       - docs/guide/results.md
-      - docs/guide/operations.md
       - docs/guide/*.md
+  - Operating:
+      - docs/operating/operations.md
+      - docs/operating/*.md
   - Reference:
       - docs/reference/study-file.md
       - docs/reference/api.md

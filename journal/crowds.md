@@ -25,7 +25,7 @@ These were weighed on paper. Only the last was built.
 | TLS 1.2's sessions | They need no exchange, but a site may forbid that version. |
 | No exchange at all, since both ends hold the secret | The secret outlives the study, in its directory and backups, and would open all recorded traffic. So would a ticket key derived from it. |
 | A ticket for each solver, under a key that the servers share | Whoever has the secret can call as a node and be given that key. So it protects no more, and a solver could not bring the key to a new leader. |
-| **One random key, in the memory of every process** | Chosen. Forward secrecy becomes [the study's](../docs/guide/security.md#links). |
+| **One random key, in the memory of every process** | Chosen. Forward secrecy becomes [the study's](../docs/operating/security.md#links). |
 
 At first the key never changed, so the secret of a running study opened weeks of recorded links. A reviewer who had not written the links bounded that. Plain expiry would have left long runs
 without a key when their leader fails. Instead each holder replaces the key by its digest every hour, which needs no message. The review also found that a site's `AllowNoDHEKEX` let TLS offer to do without

@@ -65,4 +65,4 @@ afresh, and sent it to every other host as the study's. Only a command that is g
   root for a stranger's set-user-id program.
 - **A page that is left open was not mended.** It sends its token in the clear before it can know who listens. A token that
   changed at each start would pass the audit's test, but would end every saved link at each restart, and would not help when a stranger
-  takes one coordinator's port while the study runs. It stays a [stated limit](../docs/guide/security.md#the-http-api).
+  takes one coordinator's port while the study runs. It stays a [stated limit](../docs/operating/security.md#the-http-api).

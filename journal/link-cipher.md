@@ -4,7 +4,7 @@
 a sixth of its time in `throughput`. Links also used AES-128-GCM whichever suites the site allowed.
 
 **The choice.** Links keep [their own records](crowds.md#resuming). With AVX-512, libipsec-mb computes the same GCM. Without it, they use OpenSSL's OCB, unless the
-site has named its suites. [Security](../docs/guide/security.md#ciphers) gives the rule.
+site has named its suites. [Security](../docs/operating/security.md#ciphers) gives the rule.
 
 ## The ciphers alone
 

@@ -63,7 +63,7 @@ The servers go on one node for each server rank, and on at least three, unless `
 One with GPUs stays on one node, or takes whole nodes.
 
 With a Slurm job for each run, a job asks for `--gpus` itself, and its slot is 0. The next job is submitted when the last is acknowledged. The jobs are all named `quorra-` followed by the study's
-[timeline](../docs/guide/backups.md#timelines), and each job's comment gives its run and attempt. Slurm's accounting is not needed.
+[timeline](../docs/operating/backups.md#timelines), and each job's comment gives its run and attempt. Slurm's accounting is not needed.
 The study's directory must be on a file system that the compute nodes share, and the servers must listen at an address
 that those nodes can reach.
 

@@ -1,6 +1,6 @@
 # A relay for solvers that can reach only one port
 
-[The guide](../docs/guide/servers.md#solvers-behind-a-firewall) says how to use it, and [relay_opening.h](../src/platform/os/relay_opening.h) has the bytes.
+[The guide](../docs/operating/servers.md#solvers-behind-a-firewall) says how to use it, and [relay_opening.h](../src/platform/os/relay_opening.h) has the bytes.
 
 ## The problem
 

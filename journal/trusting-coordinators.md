@@ -29,7 +29,7 @@ Three things needed more than TLS.
 - **A link has no authority file.** `quorra.open(link)` has only the viewer token. A fingerprint in the
   link would be lost by scripts that append a path to it. So the server offers its authority signed
   with the token, as kubeadm does for a joining node. Whoever else has the token can forge that, and
-  [security.md](../docs/guide/security.md#the-http-api) says so.
+  [security.md](../docs/operating/security.md#the-http-api) says so.
 - **A stranger can pass the bytes on** to the real leader. TLS is satisfied, and the stranger can then
   delay every answer. At first each response named the server's URL, for the client to compare. But a
   standby relays the leader's response byte for byte, so an honest standby would have looked like a

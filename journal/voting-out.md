@@ -76,7 +76,7 @@ Overload may delay, but must not feed itself or cost a healthy run ([why](crowds
 
 | Rule | Without it |
 |---|---|
-| A process has one key exchange, and [resumes](../docs/guide/security.md#links) on every later link. Exchanges run beside the loop, and a node's go first. | A new leader would spend milliseconds on each solver before it heard its ranks. |
+| A process has one key exchange, and [resumes](../docs/operating/security.md#links) on every later link. Exchanges run beside the loop, and a node's go first. | A new leader would spend milliseconds on each solver before it heard its ranks. |
 | A caller has one link to each coordinator, both for asking and for its own business. A call to a coordinator or a primary waits for as long as that machine holds it, up to 15 minutes, unless a later, empty call is served first. A solver gives each open link that stays mute twice as long as the last. One that is told to wait neither searches nor complains. | Each would go to the back of the line just before its turn, and the line would outgrow the crowd. |
 | A leader's **backlog** is how long its callers have been waiting, up to 15 minutes. It falls no faster than time passes. No silence of a solver or a rank counts for that long. | Healthy runs would be fenced, and healthy ranks lose their shards. |
 | A leader with a backlog over 0.5 s says so in etcd, twice a second. Each time, complaints begin afresh, and votes wait for 1.5 s. | A standby would take over, and everybody would call again. One that is cut off has no callers, and so no excuse. |

@@ -28,7 +28,7 @@ AttemptId = tuple[int, int]
 
 
 def is_original(directory: Path) -> bool:
-    """A copy has its original's secret and addresses. See docs/guide/backups.md for `origin`."""
+    """A copy has its original's secret and addresses. See docs/operating/backups.md for `origin`."""
     try:
         with open(directory / "origin") as origin:
             inode, birth_ns, folder_inode, _, path = origin.read().split(maxsplit=4)
@@ -46,7 +46,7 @@ def is_original(directory: Path) -> bool:
 class Study:
     def __init__(self, directory: Path) -> None:
         if not is_original(directory):
-            sys.exit(f"error: {directory} is a copy, or no study. See docs/guide/backups.md.")
+            sys.exit(f"error: {directory} is a copy, or no study. See docs/operating/backups.md.")
         self.directory = directory.resolve()
         self.headers = {"Authorization": "Bearer " + (directory / "secret").read_text().strip()}
         # A stranger may have taken a dead coordinator's port, so trust only the study's authority.

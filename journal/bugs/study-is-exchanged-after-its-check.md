@@ -21,7 +21,7 @@ everywhere would have put that in messages, command lines and the roster.
 
 **Cost.** Each process holds one or two more descriptors, and needs `/proc`, which the solver's library did not. Below a folder that others can
 write, Slurm's own remarks no longer reach `solver.log`, since Slurm would open that by its name. What your own programs open by a full path is
-beyond this, as [security.md](../../docs/guide/security.md#what-is-not-covered) says.
+beyond this, as [security.md](../../docs/operating/security.md#what-is-not-covered) says.
 
 **Test.** `test_a_directory_that_is_exchanged_after_its_check_is_not_believed`, and `test_exchanged_folders.py`. Its first test traces every process
 through a study's life, and fails if any opens or changes a file of the study by name.

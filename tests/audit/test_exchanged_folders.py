@@ -306,7 +306,7 @@ def test_a_study_whose_data_is_behind_a_strangers_link_resumes_as_the_refusal_sa
 
 @pytest.mark.parametrize("has_a_home", [True, False])
 def test_a_command_notices_that_a_stranger_has_exchanged_two_studies(make_cluster, has_a_home):
-    """But only by a note in the home, as docs/guide/security.md says."""
+    """But only by a note in the home, as docs/operating/security.md says."""
     ours, other = make_cluster(), make_cluster()
     if not has_a_home:
         ours.environment["XDG_STATE_HOME"] = str(ours.study_file / "no folder")

@@ -14,7 +14,7 @@ from support.studies import check_live, play, synthetic_study
 
 
 def steps_under(heading: str) -> str:
-    guide = (ROOT / "docs/guide/backups.md").read_text()
+    guide = (ROOT / "docs/operating/backups.md").read_text()
     return guide.split(f"## {heading}\n")[1].split("```sh\n")[1].split("```")[0]
 
 

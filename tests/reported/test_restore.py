@@ -75,7 +75,7 @@ def test_no_result_of_a_counted_run_is_deleted_after_a_restore(site):
         return sorted({file.read_text() for file in site.home.rglob("peak.txt")})
 
     assert results() == [f"the peak of run {run}" for run in range(2)]
-    if not WITHOUT_TRIGGER:  # as in docs/guide/backups.md
+    if not WITHOUT_TRIGGER:  # as in docs/operating/backups.md
         site.quorra("down")
         shell("mkdir backup && cp -a D backup/D && mv -T D D.old && cp -a backup/D D", site.home)
         site.quorra("restore")
@@ -146,7 +146,7 @@ def test_a_restored_study_continues_its_long_runs_from_the_backup(site):
         job.send_signal(signal.SIGINT)
         job.wait(60)
     said = ""
-    if not WITHOUT_TRIGGER:  # as in docs/guide/backups.md
+    if not WITHOUT_TRIGGER:  # as in docs/operating/backups.md
         site.quorra("down")
         shell("mkdir backup && cp -a D backup/D && mv -T D D.old && cp -a backup/D D", site.home)
         said = site.quorra("restore").stdout

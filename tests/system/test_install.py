@@ -1,4 +1,4 @@
-"""Each way to install Quorra without root, as docs/guide/install.md describes it."""
+"""Each way to install Quorra without root, as docs/start/install.md describes it."""
 
 import os
 import shutil
@@ -107,7 +107,7 @@ def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(
 
     tutorial = shutil.copytree(bundle / "share/quorra/tutorial", tmp_path / "tutorial")
     study = (tutorial / "study.toml").read_text()
-    assert study[study.index("[runs]") :] in (ROOT / "docs/guide/tutorial.md").read_text()
+    assert study[study.index("[runs]") :] in (ROOT / "docs/start/tutorial.md").read_text()
     (tutorial / "study.toml").write_text(study.replace("count = 200", "count = 4"))
     activated = {"PATH": str(venv / "bin"), "HOME": str(tmp_path)}
     run(venv / "bin" / "quorra", "run", "study.toml", "--dir=chute", cwd=tutorial, env=activated)

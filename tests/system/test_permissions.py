@@ -1,5 +1,5 @@
 """Nobody else may have a hand in a study's files, unless its owner says so
-(docs/guide/security.md)."""
+(docs/operating/security.md)."""
 
 import os
 import stat

@@ -1,4 +1,4 @@
-"""Strangers at every port of a real cluster (docs/guide/security.md)."""
+"""Strangers at every port of a real cluster (docs/operating/security.md)."""
 
 import contextlib
 import socket

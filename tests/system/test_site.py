@@ -26,12 +26,12 @@ def build_site(tree: Path, pages: dict[str, str]) -> "subprocess.CompletedProces
 def test_every_kind_of_broken_link_is_reported_and_fails_the_build(tmp_path: Path):
     broken = {
         "README.md": "docs/guide/no-such-page.md",
-        "CHANGELOG.md": "docs/guide/tutorial.md#no-such-heading",
+        "CHANGELOG.md": "docs/start/tutorial.md#no-such-heading",
         "CONTRIBUTING.md": "#no-heading-on-this-page",
         "journal/README.md": "../src/rank/no_such_file.cpp",
         "src/rank/README.md": "rank.cpp#L99999",
         "src/api/README.md": "no_such_folder",
-        "docs/guide/tutorial.md": "../reference/calls/c.md",  # only the site has it
+        "docs/start/tutorial.md": "../reference/calls/c.md",  # only the site has it
     }
     pages = {page: f"[x]({link})" for page, link in broken.items()}
     built = build_site(tmp_path / "tree", pages)
@@ -45,7 +45,7 @@ def test_a_new_page_is_listed_and_every_figure_is_drawn_with_no_network(tmp_path
     built = build_site(tmp_path / "tree", {"docs/guide/new.md": page})
     assert built.returncode == 0, built.stderr
     site = tmp_path / "tree" / "build" / "site"
-    assert "A new page" in (site / "docs" / "guide" / "tutorial.html").read_text()
+    assert "A new page" in (site / "docs" / "start" / "tutorial.html").read_text()
 
     with_figures = [page for page in site.rglob("*.html") if 'class="figure"' in page.read_text()]
     assert site / "docs" / "guide" / "new.html" in with_figures

@@ -216,7 +216,7 @@ def test_the_tutorial_goes_from_a_pilot_to_losses_by_building(make_cluster):
     for count in (3, 8):
         cluster.study_file.write_text(study.replace("count = 200", f"count = {count}"))
         cluster.run()
-    section = (ROOT / "docs/guide/tutorial.md").read_text().partition("## 6.")[2]
+    section = (ROOT / "docs/start/tutorial.md").read_text().partition("## 6.")[2]
     command = section.split("```sh\n")[1].split("```")[0].replace("--dir chute", "--dir study")
     path = {"PATH": f"{QUORRA.parent}:{os.environ['PATH']}"}
     subprocess.run(

@@ -1,4 +1,4 @@
-"""How a client comes to trust a study's coordinators, and nobody else (docs/guide/security.md)."""
+"""How a client comes to trust only its study's coordinators (docs/operating/security.md)."""
 
 from __future__ import annotations
 

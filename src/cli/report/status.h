@@ -9,7 +9,7 @@
 
 namespace quorra::cli {
 
-// What `quorra status --json` prints (docs/guide/servers.md): the leader's /v1/status, with the
+// What `quorra status --json` prints (docs/operating/servers.md): the leader's /v1/status, with the
 // nodes and failures that only the roster knows of. It works, and says why, when nothing is
 // serving.
 class StatusReader {

@@ -13,8 +13,9 @@ namespace quorra::inline platform {
 // version or address. Trying that same peer again will not help.
 constexpr std::string_view kHandshakeRefused = "handshake refused";
 
-// The real Network: encrypted links over TCP, as specified in docs/guide/security.md. An address is
-// "host:port", where the host is a name, an IPv4 address, or an IPv6 address in brackets.
+// The real Network: encrypted links over TCP, as specified in docs/operating/security.md. An
+// address is "host:port", where the host is a name, an IPv4 address, or an IPv6 address in
+// brackets.
 //
 // Use it and its links only on the loop's thread, or while the loop is not running. Links may
 // outlive it, but not the loop.

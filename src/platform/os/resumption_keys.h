@@ -9,9 +9,9 @@
 
 namespace quorra::inline platform {
 
-// The keys with which a link can be opened without a key exchange (docs/guide/security.md). A key
-// is random, owes nothing to the study's secret, and exists only in memory. The two ends of every
-// link tell each other theirs, so one key soon reaches every process of the study.
+// The keys with which a link can be opened without a key exchange (docs/operating/security.md). A
+// key is random, owes nothing to the study's secret, and exists only in memory. The two ends of
+// every link tell each other theirs, so one key soon reaches every process of the study.
 //
 // When a key's time is up, each holder replaces it by a digest of itself. So they go on sharing a
 // key without a word, and whoever learns that one cannot read the links that were opened before.

@@ -1,5 +1,5 @@
 // Whoever can change a study's directory can run commands as the user who opens it.
-// docs/guide/security.md has the rules. Everything here throws UserError.
+// docs/operating/security.md has the rules. Everything here throws UserError.
 #pragma once
 
 #include <sys/stat.h>

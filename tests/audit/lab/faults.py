@@ -194,7 +194,7 @@ def nodes_of(lab, host):
 
 
 def follow_remedies(lab, names):
-    """What docs/guide/operations.md and the status say to do about a host that is gone for good."""
+    """What the manual and the status say to do about a host that is gone for good."""
     survivor = lab.hosts[0]
     for name in names["etcd"]:
         survivor.quorra("drain", name, check=False, timeout=40)

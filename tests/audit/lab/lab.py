@@ -143,7 +143,7 @@ class Host:
         return result
 
     def boot(self, **options):
-        """The boot line of docs/guide/servers.md."""
+        """The boot line of docs/operating/servers.md."""
         return self.quorra("boot", *self.options, "--invitation", self.lab.invitation, **options)
 
     # Processes. This process namespace has no others but the lab's.

@@ -101,7 +101,7 @@ def resumed_elsewhere(lab, count=3, how="stopped", kept=0):
 
 
 def restored(lab, change=lambda: None, undo=lambda: None):
-    """As docs/guide/backups.md says. What followed the backup is checked, and then forgotten.
+    """As docs/operating/backups.md says. What followed the backup is checked, and then forgotten.
 
     That includes `change`, after which `undo` puts the study's file back.
     """
