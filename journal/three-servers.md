@@ -42,6 +42,11 @@ With four more machines, the second trial reached 16 a second. The harness now s
 
 The page cache was not capped, but was under 2 GB whenever we looked, since ranks read and write their large files directly.
 
+## With room for the handoffs
+
+**The next question: now that a keeper takes 131,072 handoffs, do two real servers go on acknowledging while the third is away, and does the study outlive its launcher's machine?**
+One machine showed both, but its survivors shared a disk and had no network to fill.
+
 ## From 3 to 24 servers
 
 **The second question: does throughput grow with the servers, now that they receive codes?** On one machine the ranks would share a disk, a memory bus and their solvers' cores.

@@ -78,3 +78,9 @@ Of the ranks' 7.0 ns a value up to 90%, the loop took 2.6, counting 2.1, viewers
 4. **A first map reads its whole chain in the log.** At the true pace that made viewers half of the servers' cost, and made the slowest maps take 25 s.
 
 [Saturation](saturation.md) has since mended the first two points. [Three servers](three-servers.md) have a table of their own, and what stands in the way there.
+
+## Held to 24 cores and 96 GB
+
+**The third question: with the reads, the disk's peak and overload mended, does the whole study keep its guard rails when its servers have only what three small ones have?**
+The first trial's servers were held to no limit, and its solvers' lost time followed their crowded machines. So each of the 44 servers now gets half a core and 2 GB, page cache included, and the three heads share the rest.
+The solvers get 16 machines in place of 12. The disks still set the number of servers.
