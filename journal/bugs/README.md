@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug: how it showed, what caused it, how it was mended, and which test shows it.
-Those that are still open are in [the known issues](../../README.md#known-issues).
+Those that are still open are in [the known issues](../../docs/operating/known-issues.md).
 [What the mends cost](what-the-mends-cost.md) is gathered in one place.
 
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)

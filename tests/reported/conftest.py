@@ -1,4 +1,4 @@
-"""Each file of open/ is one of the README's known issues: what goes wrong, and then its tests.
+"""Each file of open/ is one of the manual's known issues: what goes wrong, and then its tests.
 
 These must fail. But "by chance" follows one whose bug is a race, or depends on the machine.
 """

@@ -1,4 +1,4 @@
-// Marks a scenario as expected to fail, while its bug is among the README's known issues.
+// Marks a scenario as expected to fail, while its bug is in docs/operating/known-issues.md.
 #pragma once
 
 #include <gmock/gmock.h>
