@@ -48,7 +48,7 @@ int Command::main(int argc, char** argv) {
 
 std::shared_ptr<const std::string> add_directory_option(CLI::App& app) {
   auto directory = std::make_shared<std::string>();
-  app.add_option("--dir", *directory, "The study's directory")
+  app.add_option("--dir", *directory, "The study's directory, where Quorra keeps its data")
       ->envname("QUORRA_DIR")
       ->required()
       ->each(study::check_name)

@@ -144,7 +144,8 @@ int down(const std::string& path, const std::string& host) {
 Command::Action define_down(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto host = std::make_shared<std::string>();
-  app.add_option("--host", *host, "Stop only this host, which must be this machine");
+  app.add_option("--host", *host,
+                 "Stop only the servers of this host, which must be the machine that you are on");
   return [=] { return down(*path, *host); };
 }
 

@@ -377,7 +377,9 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
 
 Command::Action define_drain(CLI::App& app) {
   const auto names = std::make_shared<std::vector<std::string>>();
-  app.add_option("names", *names, "Nodes, or whole hosts; they need not be alive")->required();
+  app.add_option("names", *names,
+                 "Servers, such as rank-1, or whole hosts. They need not be running")
+      ->required();
   const auto path = add_directory_option(app);
   const auto unattended = std::make_shared<bool>();
   // Lets a study go on with no person after a lent host is killed; there is no gain to measure. It
@@ -389,7 +391,8 @@ Command::Action define_drain(CLI::App& app) {
   };
 }
 
-const Command kDrain("drain", "Retire nodes or hosts for good, once the study can do without them",
+const Command kDrain("drain",
+                     "Retire servers or hosts for good, after moving their data to the others",
                      define_drain);
 
 }  // namespace

@@ -144,38 +144,42 @@ void add_question_options(CLI::App& app, api::Question& question, CLI::Option* f
         ->type_name(form)
         ->allow_extra_args(false)
         ->needs(file)
-        ->group("Questions about kept fields");
+        ->group("Questions about fields with keep_values");
   };
-  add("--where", question.where, "CONDITION", "Only the runs that meet it, such as 'width > 100'");
-  add("--expression", question.expressions, "NAME=TEXT", "A new field, worked out in each run");
+  add("--where", question.where, "CONDITION",
+      "Use only the runs that meet this condition, such as 'width > 100'");
+  add("--expression", question.expressions, "NAME=TEXT",
+      "A new field, worked out in each run from this expression");
   add("--total", question.totals, "NAME=TEXT",
-      "Its sum in each run, over the mesh or each feature");
+      "An expression, added up in each run over the mesh, or over each feature of --at");
   add("--data", question.data, "NAME=FILE",
-      "A value for each cell: a raster, a .npy file, or FILE.nc:VARIABLE");
+      "Data for expressions, with a value for each cell: a raster, a .npy file, or "
+      "FILE.nc:VARIABLE");
   CLI::Option* const at =
-      add("--at", question.at, "FILE", "A row for each point, line or polygon of a GIS file");
-  add("--gauge", question.gauges, "NAME=X,Y", "A row for that point, in place of --at")
-      ->excludes(at);
-  add("--layer", question.layer, "NAME", "That file's layer, if it has several")->needs(at);
+      add("--at", question.at, "FILE",
+          "Write a row for each feature (point, line or polygon) of this GIS file");
+  add("--gauge", question.gauges, "NAME=X,Y", "Write a row for this point")->excludes(at);
+  add("--layer", question.layer, "NAME", "The layer of the --at file, if it has several")
+      ->needs(at);
   add("--id", question.id, "COLUMN", "The column that names each feature (default: name, or id)")
       ->needs(at);
-  add("--add-up", question.add_up, "FIELD", "Also FIELD_sum, each run's sum over the features")
+  add("--add-up", question.add_up, "FIELD", "Add FIELD_sum, each run's sum over all the features")
       ->delimiter(',')
       ->needs(at);
   add("--nearest", question.nearest, "MAP",
       "Name the run that is nearest to a map, such as peak_p95");
   app.add_flag("--which-run", question.which_run,
-               "Also FIELD_min_run and FIELD_max_run: which run has each")
+               "Add FIELD_min_run and FIELD_max_run, the runs with each cell's extremes")
       ->needs(file)
-      ->group("Questions about kept fields");
+      ->group("Questions about fields with keep_values");
   add("--annual-maxima", question.annual_maxima, "COLUMN",
-      "Take the worst event of each year, which this column names")
+      "Use the worst event of each year. This column of design.table gives the year")
       ->excludes("--which-run", "--nearest");
   app.add_flag("--saltelli", question.saltelli,
-               "Also total Sobol' indices, if design.table is a Saltelli design")
+               "Add total Sobol' indices, if design.table is a Saltelli design")
       ->needs(file)
       ->excludes("--where", "--annual-maxima")
-      ->group("Questions about kept fields");
+      ->group("Questions about fields with keep_values");
 }
 
 Command::Action define_export(CLI::App& app) {
@@ -195,14 +199,15 @@ Command::Action define_export(CLI::App& app) {
           ->needs(file),
       app.add_option("--resolution", options->resolution,
                      "The width of NAME.tif's pixels, in the units of the mesh's crs"),
-      app.add_option("--above", options->levels, "Outline where each --map is above these values")
+      app.add_option("--above", options->levels,
+                     "In NAME.gpkg, outline the areas where each --map is above these values")
           ->delimiter(',')
           ->allow_extra_args(false),
       // Gives every run's hydrograph; there is no gain to measure. Off because the file then grows
       // with the runs. Turn it on to plot or check single runs. No journal entry is about this
       // option; journal/solvers-meshes-and-gauges.md is about gauges.
       app.add_flag("--each-run", options->each_run,
-                   "In NAME.csv, each run's values in place of the percentiles"),
+                   "In NAME.csv, write each run's values in place of the percentiles"),
       app.add_option("--step", options->step, "Only this step, counting from 0")->needs(file),
       app.add_option("--window", options->window,
                      "Only the cells of a grid within XMIN,YMIN,XMAX,YMAX")
@@ -219,17 +224,17 @@ Command::Action define_export(CLI::App& app) {
           ->allow_extra_args(false)
           ->needs(file),
       app.add_option("--percentile", options->percentiles,
-                     "Any percentiles, in place of the study's")
+                     "Write these percentiles, in place of those that the study lists")
           ->needs(file)
           ->delimiter(',')
           ->allow_extra_args(false),
       app.add_flag("--sampling-error", options->sampling_error,
-                   "Also the 95% confidence interval for each true percentile"),
+                   "Add the 95% confidence interval for each true percentile"),
       app.add_flag("--without-values", options->without_values,
                    "Leave out each run's values (keep_values and gauges)")
           ->needs(file),
       app.add_option("--exceed", options->thresholds,
-                     "Also the probability of exceeding these values")
+                     "Add the probability of exceeding these values")
           ->delimiter(',')
           ->allow_extra_args(false)};
   add_question_options(app, options->question, file);

@@ -253,7 +253,7 @@ Command::Action define(CLI::App& app) {
   // a good end, and exit code 0 does not. Give it if runs differ in length. See
   // journal/runs-of-any-length.md.
   app.add_option("--ended", options->ended,
-                 "What the solver writes only at a good end. A run that ends early needs it")
+                 "A file, or a text in it, that shows a good end. Without it, no run may end early")
       ->type_name("FILE[:TEXT]");
   app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
   // A .vtu of a million cells then took 0.45 s a step for 1.1, on a busy machine. Off because
@@ -273,13 +273,14 @@ Command::Action define(CLI::App& app) {
   // Lifts a refusal, and has no gain to measure. Off because dated names would put steps out of
   // order. Turn it on for files that were copied or converted in another order than their numbers'.
   // See journal/feed-order.md.
-  app.add_flag("--by-name", options->by_name,
-               "Follow the numbers in the files' names, in whatever order they were written");
+  app.add_flag(
+      "--by-name", options->by_name,
+      "Order the files by the numbers in their names, even if they were written out of order");
   // Lifts a refusal, and has no gain to measure. Off because a run could count with another's
   // values. Turn it on if no two runs can write the same path at once, as in a loop by hand. See
   // journal/feed-ownership.md.
   app.add_flag("--own-files", options->own_files,
-               "The files are this run's output, though nothing shows that");
+               "Take the files for this run's output, even if another run could have written them");
   app.add_option("--start-timeout", options->start_timeout,
                  "Give up if no step is whole after this many seconds (default: runs.step_timeout "
                  "for each step, and two more; 0: never)");
@@ -291,7 +292,7 @@ Command::Action define(CLI::App& app) {
   return [=] { return feed(*directory, *options); };
 }
 
-const Command kFeed("feed", "Run a solver that only writes files, and send those as one run",
+const Command kFeed("feed", "Run a solver that only writes files, and send their values as one run",
                     define);
 
 }  // namespace

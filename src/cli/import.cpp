@@ -129,32 +129,39 @@ Command::Action define_import(CLI::App& app) {
   const auto options = std::make_shared<ImportOptions>();
   CLI::Option* const files = app.add_option(
       "files", options->patterns,
-      "A file or a folder for each run, as in 'runs/*.nc'. {NAME} stands for a column's values");
-  app.add_option("--from", options->from, "Another study, whose kept values are the runs")
+      "A file or a folder for each run, as in 'runs/*.nc'. {NAME} matches that column of --table");
+  app.add_option("--from", options->from,
+                 "Import the runs of another study, from its fields with keep_values")
       ->excludes(files);
   app.add_option("--table", options->table,
                  "The runs' inputs, as a CSV file with a column that names each run's file")
       ->excludes("--from");
-  app.add_option("--field", options->fields,
-                 "A field and its array, as in depth=H. If each run is a folder, as for `feed`")
+  app.add_option(
+         "--field", options->fields,
+         "A field and its array, as in depth=H. If each run is a folder, name its files too, as in "
+         "'depth=out-*.vtu:H'")
       ->type_name("FIELD[=ARRAY][@STEPS]")
       ->allow_extra_args(false);
   app.add_option("--study", options->study_file, "A study file, for what the files do not say");
   app.add_option("--absolute-error", options->absolute_error,
                  "For a new study: keep every percentile within this, in the fields' units");
-  app.add_option("--missing", options->missing, "For a new study: what NaN and masks stand for");
+  app.add_option("--missing", options->missing,
+                 "For a new study: the value that NaN and masked cells stand for");
   // Lifts a refusal, and has no gain to measure. Off because a copied or an edited file would count
   // twice. Turn it on if such files really are further runs. See journal/import.md.
   app.add_flag("--as-new", options->as_new,
-               "Count files as further runs, though they have an earlier run's name or bytes");
-  app.add_option("--jobs", options->jobs,
-                 "How many runs go at once (default: by the cores and the runs' size)")
+               "Count files as further runs, even if they have an earlier run's name or values");
+  app.add_option(
+         "--jobs", options->jobs,
+         "How many runs to read at once (default: chosen from the cores and the runs' size)")
       ->check(CLI::Range(1, 1024));
-  app.add_option("--ids", options->ids, "As for `feed`");
-  app.add_option("--ended", options->ended, "As for `feed`, within each run's folder");
+  app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
+  app.add_option("--ended", options->ended,
+                 "As for `quorra feed`, with the file inside each run's folder");
   for (const char* flag : {"--any-mesh", "--moving-mesh", "--any-times", "--by-name"}) {
     app.add_flag_callback(
-        flag, [options, flag] { options->for_the_feed.emplace_back(flag); }, "As for `feed`");
+        flag, [options, flag] { options->for_the_feed.emplace_back(flag); },
+        "As for `quorra feed`");
   }
   return [=] { return import_runs(*directory, *options); };
 }

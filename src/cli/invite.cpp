@@ -9,7 +9,9 @@ namespace {
 
 Command::Action define_invite(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
-  app.add_option("file", *file, "The invitation to write")->required();
+  app.add_option("file", *file,
+                 "The file to write. It holds the study's secret, so keep it private")
+      ->required();
   const auto path = add_directory_option(app);
   return [=] {
     write_invitation(open_original(*path), *file);
@@ -21,7 +23,7 @@ Command::Action define_invite(CLI::App& app) {
   };
 }
 
-const Command kInvite("invite", "Write what a host needs to join without a shared disk",
+const Command kInvite("invite", "Write a file that lets a host join without a shared file system",
                       define_invite);
 
 }  // namespace

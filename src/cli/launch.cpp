@@ -153,7 +153,7 @@ Command::Action define_launch(CLI::App& app) {
   app.add_option("--host", options->host,
                  "This machine's name or address, if solvers cannot reach it by its node's name");
   app.add_option("--patience", options->patience_s,
-                 "Give up after this many seconds without a `quorra run`")
+                 "Give up if no `quorra run` has been running the study for this many seconds")
       ->check(CLI::Range(5, 1'000'000'000))
       ->capture_default_str();
   app.add_flag(kChildFlag, options->as_child)->group("");

@@ -13,7 +13,8 @@ Command::Action define_log(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto id = std::make_shared<launcher::JobId>();
   app.add_option("run", id->run, "The run's id")->required();
-  app.add_option("--attempt", id->attempt, "By default, its last")->check(CLI::PositiveNumber);
+  app.add_option("--attempt", id->attempt, "Which attempt at the run (default: the last)")
+      ->check(CLI::PositiveNumber);
   return [=] {
     if (!launcher::print_log(open_original(*path).path(), *id, std::cout)) {
       throw UserError(fmt::format(

@@ -360,12 +360,13 @@ Command::Action define_plan(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("study", options->study_file, "The study file")->required();
   app.add_option("--solver-ranks", options->solver_ranks,
-                 "Of each run; by default, the command's -n");
+                 "How many MPI ranks each run has (default: the -n in runs.command)");
   app.add_option("--run-time", options->run_time_s, "The seconds that one run takes")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  app.add_option("--pilot", options->pilot,
-                 "The directory of a smaller study, whose runs size this one's fields");
+  app.add_option(
+      "--pilot", options->pilot,
+      "The directory of a smaller study, whose runs show how large these fields will be");
   app.add_flag("--json", options->as_json, "Print one JSON object");
   return [=] {
     study::Study study = study::read_new_study(options->study_file);

@@ -121,26 +121,29 @@ Command::Action define_restore(CLI::App& app) {
   const auto options = std::make_shared<RestoreOptions>();
   const auto host = std::make_shared<std::string>();
   CLI::Option* const separately[] = {
-      app.add_option("--data-dir", options->data_dir,
-                     "Where the copy of the study's --data-dir is, if not at the same path")
+      app.add_option(
+             "--data-dir", options->data_dir,
+             "Where you have put the backup of the study's --data-dir, if its path has changed")
           ->check(CLI::ExistingDirectory),
-      app.add_option("--invitation", options->invitation,
-                     "From the host that was restored first, if each has a directory of its own"),
-      app.add_option("--host", *host,
-                     "This machine's name, if each host has a directory of its own")};
+      app.add_option(
+          "--invitation", options->invitation,
+          "If each host has its own directory: the invitation from the host restored first"),
+      app.add_option("--host", *host, "If each host has its own directory: this machine's name")};
   // Restores several hosts' ranks from one directory; there is no gain to measure. Off because
   // stale folders in nodes/ would be taken for the data, which once dropped a run. Turn it on when
   // you have copied every rank's folder there. See journal/guesses.md.
   CLI::Option* const gathered = app.add_flag(
-      "--gathered", options->gathered, "Use the ranks' folders that you have copied into nodes/");
+      "--gathered", options->gathered,
+      "Restore on this machine alone, from server ranks' folders that you copied into nodes/");
   for (CLI::Option* option : separately) gathered->excludes(option);
   app.add_flag(
       "--force", options->force,
-      "Go on though the study may be running elsewhere, or its parts are from different stops");
+      "Go on even if the study may be running elsewhere, or the backup's parts differ in age");
   return [=] { return restore_study(*path, *options, *host); };
 }
 
-const Command kRestore("restore", "Make a backup, which is now in --dir, the study",
+const Command kRestore("restore",
+                       "Make a study usable again from a backup that you have copied to --dir",
                        define_restore);
 
 }  // namespace

@@ -68,8 +68,7 @@ Command::Action define(CLI::App& app) {
   // Fills the gaps that failed runs leave in the maps; the gain was not measured. Off because a run
   // that really diverges only fails again. Turn it on once the cause is mended. See
   // journal/bugs/retried-runs-that-fail-again-block-rest.md.
-  app.add_flag("--retry-failed", *retry_failed,
-               "Give the runs that have failed their attempts anew");
+  app.add_flag("--retry-failed", *retry_failed, "Also try again the runs that have failed");
   return [=] { return run(*options, *retry_failed); };
 }
 

@@ -48,13 +48,17 @@ Command::Action define_runs(CLI::App& app) {
   app.add_flag("--json", *as_json, "Print a JSON list, with every attempt");
   const auto options = std::make_shared<api::ExportOptions>();
   CLI::Option* const nearest =
-      app.add_option("--nearest", options->question.nearest,
-                     "Name the run that is nearest to a kept field's map, such as peak_p95")
+      app.add_option(
+             "--nearest", options->question.nearest,
+             "Name the run that is nearest to this map, such as peak_p95. It needs keep_values")
           ->type_name("MAP")
           ->excludes(by_state);
-  app.add_option("--where", options->question.where, "Only among the runs that meet this condition")
+  app.add_option("--where", options->question.where,
+                 "Choose the nearest among the runs that meet this condition")
       ->needs(nearest);
-  app.add_option("--step", options->step, "Only at this step, counting from 0")->needs(nearest);
+  app.add_option("--step", options->step,
+                 "Compare the runs with the map only at this step, counting from 0")
+      ->needs(nearest);
   app.add_option("--percentile", options->percentiles,
                  "The map's percentile, if the study does not list it")
       ->needs(nearest);

@@ -22,23 +22,25 @@ void use_the_allocation(HostOptions& host_options) {
 
 void add_host_options(CLI::App& app, cluster::HostConfig& host_config) {
   app.add_option("--host", host_config.host,
-                 "This machine's name or address, as others reach it; or \"auto\"");
+                 "The name or address by which others reach this machine, or \"auto\"");
   app.add_option("--listen", host_config.listen,
-                 "The address to bind, if not the host's, as 0.0.0.0");
-  app.add_option("--base-port", host_config.base_port, "Use fixed ports, from this one up")
+                 "The address to listen on, such as 0.0.0.0 (default: that of --host)");
+  app.add_option("--base-port", host_config.base_port,
+                 "Listen on fixed ports, counting up from this one")
       ->check(CLI::Range(1024, 65000));
   // Takes the nodes' writing off a shared file system; the gain was not measured. Off because the
   // study's directory then no longer holds all of it, which backups must allow for. Give it if the
   // hosts have local disks that outlast the job. No journal entry is about it.
   app.add_option("--data-dir", host_config.data_dir,
-                 "Keep new nodes' data here, as on a local disk");
+                 "Keep new servers' data in this folder, such as one on a local disk");
 }
 
 void add_group_option(CLI::App& app, std::string& group) {
   // Lets colleagues use the study; there is no gain to measure. Off because they can then read the
   // secret, and so run commands as its owner. Give it only for a group that you trust that far. See
   // journal/directories.md.
-  app.add_option("--group", group, "Open the study to this group, whose members you trust fully")
+  app.add_option("--group", group,
+                 "Let this Unix group use the study. Its members can then run commands as you")
       ->each([](const std::string& name) {
         study::group_called(name);
         ::setenv(study::kGroupVariable, name.c_str(), 1);
@@ -56,30 +58,32 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   // be lost; the gain was not measured against one host. Both are off because they need a shared
   // --dir and a remote shell. Give one if the study outgrows a machine, or must outlive one. See
   // journal/supervision.md.
-  app.add_option("--hosts", host_options.hosts, "Spread the servers over these, which share --dir")
+  app.add_option("--hosts", host_options.hosts,
+                 "Spread the servers over these hosts, as in n01,n02,n03. All must see --dir")
       ->delimiter(',');
   app.add_flag_callback(
          "--allocation", [&host_options] { use_the_allocation(host_options); },
          "Spread the servers over the nodes of this batch job")
       ->excludes("--hosts");
   app.add_option("--server-nodes", host_options.server_nodes,
-                 "Put the servers on only so many of them")
+                 "Put the servers on only this many of the batch job's nodes")
       ->check(CLI::PositiveNumber)
       ->needs("--allocation");
   const launcher::BatchSystem* system = launcher::present_batch_system();
   host_options.remote_shell = system ? system->remote_shell : kOverSsh;
-  app.add_option("--remote-shell", host_options.remote_shell, "What runs a command line on {host}")
+  app.add_option("--remote-shell", host_options.remote_shell,
+                 "The command that reaches another host, with {host} for its name")
       ->capture_default_str();
   app.add_option_function<uint32_t>(
       "--ranks", [&host_options](uint32_t ranks) { host_options.ranks = ranks; },
-      "Start only this many ranks, and wait for `quorra server` to bring the rest");
+      "Start only this many server ranks, and wait for `quorra server` to add the rest");
   // Lets a study go on after a harmless edit; there is no gain to measure. Off because any other
   // edit mixes two models in one map, for good. Give it once, after such an edit. See
   // journal/one-model.md.
   app.add_flag("--same-model", host_options.is_same_model,
-               "Declare that a change of the command or the templates alters no result");
+               "Declare that your edit of the solver, its command or its inputs alters no result");
   app.add_option("--timeout", options->timeout_s,
-                 "Give up if the servers come no nearer to serving for this many seconds")
+                 "Give up if the servers' start makes no progress for this many seconds")
       ->capture_default_str();
   return options;
 }

@@ -73,7 +73,7 @@ Command::Action define_status(CLI::App& app) {
   return [=] { return show_status(*path, *as_json, *with_accuracy); };
 }
 
-const Command kStatus("status", "Show the study's progress and the health of its nodes",
+const Command kStatus("status", "Show the study's progress and the health of its servers",
                       define_status);
 
 }  // namespace

@@ -141,7 +141,7 @@ Command::Definition setting(const char* name, const char* meaning, const char* o
 
 Command::Action define_retry(CLI::App& app) {
   const auto runs = std::make_shared<std::vector<RunId>>();
-  app.add_option("runs", *runs, "Their ids; by default, all that have failed");
+  app.add_option("runs", *runs, "The runs' ids (default: all that have failed)");
   return [runs, path = add_directory_option(app)] {
     return steer(*path, "use `quorra run --retry-failed`", [&](api::ApiClient& api) {
       fmt::print("Failed runs that will be tried again: {}.\n",
@@ -152,7 +152,7 @@ Command::Action define_retry(CLI::App& app) {
 
 Command::Action define_cancel(CLI::App& app) {
   const auto runs = std::make_shared<std::vector<RunId>>();
-  app.add_option("runs", *runs, "Their ids")->required();
+  app.add_option("runs", *runs, "The runs' ids")->required();
   return [runs, path = add_directory_option(app)] {
     return steer(*path, "start it with `quorra run` first", [&](api::ApiClient& api) {
       constexpr size_t kPage = 500;
@@ -226,7 +226,7 @@ int reweight(const std::string& file, const std::string& path) {
 
 Command::Action define_reweight(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
-  app.add_option("file", *file, "The study's file, with its new [weights]")->required();
+  app.add_option("file", *file, "The study file, with its new [weights] table")->required();
   return [file, path = add_directory_option(app)] {
     try {
       return reweight(*file, *path);
@@ -237,17 +237,18 @@ Command::Action define_reweight(CLI::App& app) {
   };
 }
 
-const Command kReweight("reweight", "Give a study other weights, or withdraw runs",
-                        define_reweight);
+const Command kReweight("reweight", "Change the runs' weights, or withdraw runs", define_reweight);
 const Command kCancel("cancel", "Give up runs that are waiting or running", define_cancel);
 const Command kPause("pause", "Start no more runs; those that are running finish", pausing(true));
 const Command kResume("resume", "Start runs again after a pause", pausing(false));
 const Command kConcurrency("concurrency", "Change how many runs go at once",
-                           setting("concurrency", "How many",
+                           setting("concurrency", "The most runs that may go at once",
                                    "change runs.concurrency and run it again"));
 const Command kExtend("extend", "Add runs to a running study",
-                      setting("run_count", "How many in all", "raise runs.count and run it again"));
-const Command kRetry("retry", "Give failed runs their attempts anew", define_retry);
+                      setting("run_count",
+                              "The new total, including the runs that the study already has",
+                              "raise runs.count and run it again"));
+const Command kRetry("retry", "Try failed runs again, in a running study", define_retry);
 
 }  // namespace
 }  // namespace quorra::cli

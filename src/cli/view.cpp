@@ -53,8 +53,7 @@ Command::Action define_view(CLI::App& app) {
   };
 }
 
-const Command kView("view",
-                    "Show a study's page, even if it has finished, or the maps of its maps.nc",
+const Command kView("view", "Serve the web page of a running or finished study, or of a maps.nc",
                     define_view);
 
 }  // namespace
