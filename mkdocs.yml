@@ -25,9 +25,11 @@ nav:
       - docs/operating/*.md
   - Reference:
       - docs/reference/study-file.md
+      - docs/reference/commands.md
       - docs/reference/api.md
       - docs/reference/calls/*.md # generated
       - docs/reference/*.md
+      - docs/glossary.md
       - CHANGELOG.md
   - Internals:
       - docs/internals/architecture.md
@@ -39,7 +41,6 @@ nav:
           - src/*/README.md
   - Evidence:
       - docs/evidence/*.md
-  - docs/*.md
   - Journal:
       - journal/README.md
       - journal/*.md
