@@ -22,6 +22,8 @@ nav:
       - docs/guide/*.md
   - Operating:
       - docs/operating/operations.md
+      - docs/operating/troubleshooting.md
+      - docs/operating/known-issues.md
       - docs/operating/*.md
   - Reference:
       - docs/reference/study-file.md

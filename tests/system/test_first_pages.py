@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -25,7 +26,7 @@ def shell(cluster: Cluster, script: str) -> None:
 
 
 def test_the_reference_of_commands_is_the_programs_help() -> None:
-    tool = [sys.executable, ROOT / "tools/site/commands.py", QUORRA]
+    tool = sys.executable, ROOT / "tools/site/commands.py", QUORRA
     page = (ROOT / "docs/reference/commands.md").read_text()
     assert page == subprocess.check_output(tool, text=True), "run tools/site/commands.py again"
 
@@ -43,7 +44,8 @@ def test_the_readmes_example_gives_maps_within_its_error(
     shell(cluster, blocks("README.md", "sh")[1])
 
     monkeypatch.chdir(cluster.home)
-    exec(reader, names := {})
+    names: dict[str, Any] = {}
+    exec(reader, names)
     with names["maps"] as maps:
         assert maps.run.size == 10
         level = (maps.parameter_inflow.values.max() / 200) ** 0.6  # the p95 of ten, at step 9
@@ -69,7 +71,7 @@ def test_the_tutorial_draws_and_reads_its_maps(
     assert len(list(cluster.home.glob("chute-*.png"))) >= 2
 
     monkeypatch.chdir(cluster.home)
-    names: dict = {}
+    names: dict[str, Any] = {}
     for example in doctest.DocTestParser().get_examples("".join(blocks(page, "python"))):
         exec(example.source, names)
     at, gauge = names["at"], quorra.open("chute").depth_at_gauges.sel(step=19).squeeze()
