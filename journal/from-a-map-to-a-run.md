@@ -65,3 +65,5 @@ Adding up only the wet values would spare that, and was not tried. The report's 
 
 The launcher's own work directories and schedulers then serve as they are. The replay learns of unlisted inputs as a new launcher would, by starting again.
 A replay compares the files with the directory's note of the model, and so needs no servers.
+
+The replay's directory first lacked the cells' areas and positions, so no run of a study whose expressions use the mesh could be replayed. Running the manual's examples in a test found that. They are now copied too.

@@ -7,6 +7,7 @@
 
 #include "launcher/files/run_logs.h"
 #include "launcher/schedulers.h"
+#include "study/directory/cell_measure.h"
 #include "study/directory/replay.h"
 
 namespace quorra::launcher {
@@ -27,9 +28,12 @@ study::StudyDirectory make_stand_in(const study::StudyDirectory& original,
   fs::create_directory(path / study::Entry::kRuns);
   const auto stand_in = study::StudyDirectory::create(path, study, original.layout());
   study::MeshFingerprints meshes = original.mesh_fingerprints();
-  for (size_t place = 0; place < meshes.size(); ++place) {
+  for (uint32_t place = 0; place < meshes.size(); ++place) {
+    if (!meshes[place]) continue;
+    for (const std::string& name : study::measures_used(original.layout(), place))
+      store_measure(stand_in, *meshes[place], name, read_measure(original, place, name));
     const std::optional<study::MeshSpec>& mesh = study.places[place].mesh;
-    if (!meshes[place] || !mesh || !is_within(mesh->file, original.path())) continue;
+    if (!mesh || !is_within(mesh->file, original.path())) continue;
     stand_in.store_mesh(read_file(mesh->file).value_or(""), *meshes[place]);
   }
   stand_in.store(study::Cache{{study.text, study.table_text, meshes, study.source_times}});

@@ -79,6 +79,16 @@ def test_a_replay_has_the_runs_own_files_and_parameters(
     assert "Values must be finite" in (into / "two/solver.log").read_text()
 
 
+def test_a_replay_has_the_measures_of_the_mesh_that_expressions_use(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = templated_study(make_cluster)
+    fields = {"depth": {}, "volume": {"total": "cell_area * depth * (cell_x > 5)"}}
+    cluster.revise({"mesh": {"shape": [50, 20]}, "fields": fields})
+    said = cluster.up().quorra("replay", "0", "--into", cluster.home / "again").stdout
+    assert "its run was complete" in said
+
+
 def test_a_replay_leaves_nothing_among_the_inputs(make_cluster: MakeCluster) -> None:
     cluster = templated_study(make_cluster)
     (cluster.home / "rain").mkdir()
