@@ -5,7 +5,7 @@
 **Cause.** The script spells the folder's last name and not its path. So [the copy had the last name](a-listed-folder-is-a-link-at-its-own-path.md), and the path that works by hand was the link.
 
 **Mend.** If the scripts make archives, that path is now a dead end, like any other place that they do not spell. Once a run has tried it, each name has a copy of its own. Two copies from the start would refuse a script that writes in `rain` and never uses the other name.
-On a file system that does not record the reading of a link, this falls under [the limit of all computed places](../../docs/guide/launcher.md#what-the-solver-is-given).
+On a file system that does not record the reading of a link, this falls under [the limit of all computed places](../../docs/guide/run-files.md#inputs-outside-the-study-files-folder).
 
 **Test.** `test_a_listed_folder_outside_the_project_is_no_link_to_pass_over`, in `tests/system/test_ordinary_files.py`.
 
