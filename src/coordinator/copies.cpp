@@ -31,16 +31,9 @@ std::vector<ShardId> Copies::troubled(uint32_t replicas) const {
   return shards;
 }
 
-bool Copies::kept_after(Epoch epoch, ShardId shard) const {
-  const auto is_kept = [&](RunId run) {
-    return ranks_.has_keeper(ledger_.counted_token(run), shard);
-  };
-  return std::ranges::all_of(ledger_.runs_between(epoch, ledger_.epoch()), is_kept);
-}
-
 bool Copies::sufficient(const RankView& rank, ShardId shard) const {
   const std::optional<Epoch> epoch = stored(rank, shard);
-  return epoch && kept_after(*epoch, shard);
+  return epoch && ranks_.has_keepers_after(ledger_, *epoch, shard);
 }
 
 bool Copies::rebuildable(ShardId shard) const {
@@ -49,7 +42,7 @@ bool Copies::rebuildable(ShardId shard) const {
   }
   std::optional<Epoch> furthest;
   for (const auto& [name, rank] : ranks_) furthest = std::max(furthest, stored(rank, shard));
-  return furthest && kept_after(*furthest, shard);
+  return furthest && ranks_.has_keepers_after(ledger_, *furthest, shard);
 }
 
 bool Copies::is_ahead_of_a_holder(const RankView& rank, ShardId shard) const {

@@ -53,8 +53,6 @@ class Copies {
   Epoch replicated_of(ShardId shard, Epoch published, uint32_t replicas) const;
 
  private:
-  bool kept_after(Epoch epoch, ShardId shard) const;
-
   const protocol::LedgerState& ledger_;
   const RankViews& ranks_;
 };
