@@ -56,6 +56,7 @@ class Leader {
   std::vector<protocol::NodeCard> awaited_disks() const;
   std::string waiting_for() const;
   std::string missing_link() const;
+  std::string held_unbuffered_runs() const;
   RankHealth health_of(const RankName& name, const RankView& rank) const;
 
   Election& election_;

@@ -182,6 +182,21 @@ std::string Leader::missing_link() const {
   return {};
 }
 
+// Apart from waiting_for() too, because other runs may be acknowledged meanwhile.
+std::string Leader::held_unbuffered_runs() const {
+  const std::vector<ShardId>& shards = placement_.short_of_copies();
+  const auto is_held = [this](Token token) {
+    const protocol::Attempt* attempt = context_.appended().find(token);
+    return attempt && attempt->unbuffered && epochs_.is_overdue(token);
+  };
+  if (shards.empty() || std::ranges::none_of(attempts_.sealed(), is_held)) return {};
+  return fmt::format(
+      "current copies of shards {}, before runs that are over runs.client_memory are acknowledged. "
+      "Their solvers had no disk to spill to, and so cannot send them to another rank. To spare "
+      "later runs this wait, raise runs.client_memory or set QUORRA_SPILL_DIR",
+      describe_shards(shards));
+}
+
 RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   using State = RankHealth::State;
   const protocol::LedgerState& ledger = context_.appended();
@@ -220,6 +235,7 @@ void Leader::describe(Health& health) const {
   health.leading = true;
   health.waiting_for = waiting_for();
   if (health.waiting_for.empty()) health.waiting_for = missing_link();
+  if (health.waiting_for.empty()) health.waiting_for = held_unbuffered_runs();
   health.serving = readers_.may_show();
   health.term = context_.term;
   health.replicas = context_.copies_wanted();
