@@ -21,6 +21,9 @@ namespace quorra::coordinator {
 struct Health;
 
 struct CoordinatorConfig {
+  // A rank that stores no more than this can give its shards to others within a few seconds.
+  static constexpr uint64_t kBytesSoonCopied = 256 << 20;
+
   protocol::NodeCard card;
   study::Layout layout;
   protocol::Replicas replicas;  // only for a ledger that has no figure yet
@@ -32,6 +35,7 @@ struct CoordinatorConfig {
   uint64_t buffered_staging = UINT64_MAX;  // of each rank; see study::MemoryBudget
   Duration rank_timeout = study::kDefaultRankTimeout;
   Duration least_hedge = study::kLeastHedge;
+  uint64_t bytes_soon_copied = kBytesSoonCopied;
   Duration silence_timeout = study::kDefaultSilenceTimeout;
   Duration step_timeout = 1h;  // an attempt that sends nothing for this long is fenced
   // If not empty, the attempts of this owner run on its own machine, and may die with it.

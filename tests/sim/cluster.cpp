@@ -169,6 +169,7 @@ void CoordinatorMachine::start() {
          .buffered_staging = shape.buffered_staging,
          .rank_timeout = shape.rank_timeout,
          .least_hedge = shape.least_hedge,
+         .bytes_soon_copied = shape.moves_are_costly ? 0 : UINT64_MAX,
          .silence_timeout = shape.silence_timeout,
          .step_timeout = shape.step_timeout,
          .descriptor_limit = shape.coordinator_descriptors,

@@ -67,6 +67,7 @@ struct Shape {
       true;  // or else the high-water mark knows only that the study has begun
   Duration rank_timeout = 3s;
   Duration least_hedge = 1s;
+  bool moves_are_costly = false;  // the leader takes the shards to be large
   Duration silence_timeout = 8s;
   Duration step_timeout = 1h;
   size_t rank_descriptors = SIZE_MAX;

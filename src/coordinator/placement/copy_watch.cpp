@@ -11,6 +11,10 @@ constexpr Duration kDoubtSourceAfter = 15s;
 constexpr Duration kLongestStep = 1s;
 constexpr Duration kRecordingStep = 3s;
 constexpr Epoch kNotBegun = UINT32_MAX;
+// A download ends early, or is followed by another, when its source replaces the checkpoint.
+constexpr uint32_t kMostFreshStarts = 3;
+// A copy that only keeps pace becomes current as soon as its rank has a moment to spare.
+constexpr Duration kLongestPacing = 2min;
 
 }  // namespace
 
@@ -24,13 +28,17 @@ void CopyWatch::step(const Work& work) {
     if (!before.contains(name)) before[name] = resume(name, copies);
     workers_[name] = follow(std::move(before[name]), rank, copies, elapsed);
   }
-  record_timers();
+  if (sequencer_) record_timers();
+}
+
+protocol::CopyTimer CopyWatch::recorded_timer(const RankName& name) const {
+  return sequencer_ ? context_.appended().members().at(name).copying : protocol::CopyTimer{name};
 }
 
 CopyWatch::Worker CopyWatch::resume(const RankName& name,
                                     const std::vector<wire::Copy>& copies) const {
-  const protocol::CopyTimer& recorded = context_.appended().members().at(name).copying;
-  Worker worker{.idle = recorded.idle_ms * 1ms};
+  const protocol::CopyTimer recorded = recorded_timer(name);
+  Worker worker{.idle = recorded.idle_ms * 1ms, .goal = context_.appended().epoch()};
   for (const wire::Copy& copy : copies) {
     Furthest& best = worker.copies[copy.shard] = measure(sessions_.at(name), copy);
     best.doubts_source = recorded.doubts_source;
@@ -41,7 +49,7 @@ CopyWatch::Worker CopyWatch::resume(const RankName& name,
 }
 
 void CopyWatch::record_timers() {
-  if (!context_.serving() || !sequencer_.is_appended(timers_ticket_)) return;
+  if (!context_.serving() || !sequencer_->is_appended(timers_ticket_)) return;
   for (const auto& [name, member] : context_.appended().members()) {
     // A shed rank has no work. Its timer stands, so that the next leader soon sheds it too.
     if (!sessions_.at(name).up() || sessions_.at(name).shed) continue;
@@ -49,7 +57,7 @@ void CopyWatch::record_timers() {
     if (!workers_.contains(name) && context_.now() - began_ < study::kTimeToReconnect) continue;
     protocol::CopyTimer timer{name};
     if (const auto worker = workers_.find(name); worker != workers_.end()) {
-      const auto& [copies, idle] = worker->second;
+      const auto& [copies, idle, goal, paced] = worker->second;
       timer.idle_ms = std::min(idle, kDeadline) / kRecordingStep * (kRecordingStep / 1ms);
       timer.doubts_source =
           std::ranges::any_of(std::views::values(copies), &Furthest::doubts_source);
@@ -57,7 +65,7 @@ void CopyWatch::record_timers() {
         if (timer.idle_ms > 0) timer.downloaded = std::max(timer.downloaded, best.downloaded);
       }
     }
-    if (timer != member.copying) timers_ticket_ = sequencer_.submit(std::move(timer));
+    if (timer != member.copying) timers_ticket_ = sequencer_->submit(std::move(timer));
   }
 }
 
@@ -72,18 +80,25 @@ CopyWatch::Furthest CopyWatch::measure(const RankView& rank, const wire::Copy& c
 
 CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
                                     const std::vector<wire::Copy>& copies, Duration elapsed) const {
-  Worker after;
+  const Epoch epoch = context_.appended().epoch();
+  Worker after{.goal = epoch};
   bool unfinished = false;
   bool advanced = false;
+  bool keeps_pace = before.paced < kLongestPacing;
   for (const wire::Copy& copy : copies) {
     const Furthest now = measure(rank, copy);
     Furthest best = before.copies.try_emplace(copy.shard, now).first->second;
     unfinished |= now.stored_lag != 0 || now.loaded_lag != 0;
     advanced |= now.downloaded > best.downloaded || now.rebuilt > best.rebuilt ||
                 now.stored_lag < best.stored_lag || now.loaded_lag < best.loaded_lag;
-    best = {std::max(best.downloaded, now.downloaded), std::max(best.rebuilt, now.rebuilt),
-            std::min(best.stored_lag, now.stored_lag), std::min(best.loaded_lag, now.loaded_lag),
-            best.doubts_source};
+    keeps_pace &= std::max(now.stored_lag, now.loaded_lag) <= epoch - before.goal;
+    // The study has gone on during the download, so what follows is measured afresh.
+    const bool afresh = now.downloaded < std::exchange(best.last_downloaded, now.downloaded) &&
+                        ++best.downloads_ended <= kMostFreshStarts;
+    best.downloaded = afresh ? now.downloaded : std::max(best.downloaded, now.downloaded);
+    best.stored_lag = afresh ? now.stored_lag : std::min(best.stored_lag, now.stored_lag);
+    best.rebuilt = std::max(best.rebuilt, now.rebuilt);
+    best.loaded_lag = std::min(best.loaded_lag, now.loaded_lag);
     if (before.idle > kDoubtSourceAfter && now.stored_lag != 0 &&
         !std::exchange(best.doubts_source, true)) {
       best.downloaded = 0;  // from another source, it begins again
@@ -95,13 +110,15 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
     const wire::Holding* holding = rank.holding(shard);
     advanced |= best.loaded_lag == kNotBegun && holding && holding->loaded;
   }
-  if (unfinished && !advanced) after.idle = before.idle + elapsed;
+  if (!unfinished || advanced) return after;
+  after.paced = before.paced + elapsed;
+  if (!keeps_pace) std::tie(after.idle, after.goal) = std::pair(before.idle + elapsed, before.goal);
   return after;
 }
 
 bool CopyWatch::doubts_source(const RankName& rank, ShardId shard) const {
   const auto worker = workers_.find(rank);
-  if (worker == workers_.end()) return context_.appended().members().at(rank).copying.doubts_source;
+  if (worker == workers_.end()) return recorded_timer(rank).doubts_source;
   const auto copy = worker->second.copies.find(shard);
   return copy != worker->second.copies.end() && copy->second.doubts_source;
 }

@@ -8,17 +8,18 @@
 namespace quorra::coordinator {
 
 // Gives the copying and loading of shards a deadline that depends on progress, not on size.
-// Progress means that some copy has come further than ever before, so work that keeps starting
-// over, or never catches up with the commits, makes none. A rank with unfinished work and no
-// progress until the deadline is stuck. The timer is kept in the ledger, so a change of leader does
-// not restart it.
+// Progress means that some copy has come further than ever before. A download may begin again a few
+// times, and a rank's copies may merely keep pace with the commits for a while, but neither counts
+// for ever. A rank with unfinished work and no progress until the deadline is stuck.
 class CopyWatch {
  public:
   static constexpr Duration kDeadline = 26s;
 
   using Work = std::map<RankName, std::vector<wire::Copy>>;
 
-  CopyWatch(const LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer)
+  // With a `sequencer` the timers are kept in the ledger, so a change of leader does not restart
+  // them. The ledger has room for those of one watch.
+  CopyWatch(const LeaderContext& context, const RankSessions& sessions, Sequencer* sequencer)
       : context_(context), sessions_(sessions), sequencer_(sequencer), last_step_(context.now()) {}
 
   // `work` is all that ranks should be copying or loading now.
@@ -36,12 +37,17 @@ class CopyWatch {
     Epoch stored_lag = 0;
     Epoch loaded_lag = 0;
     bool doubts_source = false;
+    uint64_t last_downloaded = 0;
+    uint32_t downloads_ended = 0;
   };
   struct Worker {
     std::map<ShardId, Furthest> copies;
     Duration idle{};
+    Epoch goal = 0;    // the study's epoch when `idle` began. To reach it is to keep pace
+    Duration paced{};  // for which it has done no more than that
   };
 
+  protocol::CopyTimer recorded_timer(const RankName& name) const;
   Furthest measure(const RankView& rank, const wire::Copy& copy) const;
   // Takes up a rank's timer where the ledger left it.
   Worker resume(const RankName& name, const std::vector<wire::Copy>& copies) const;
@@ -51,7 +57,7 @@ class CopyWatch {
 
   const LeaderContext& context_;
   const RankSessions& sessions_;
-  Sequencer& sequencer_;
+  Sequencer* const sequencer_;
   Sequencer::Ticket timers_ticket_ = 0;
   std::map<RankName, Worker> workers_;
   const Time began_ = context_.now();

@@ -7,7 +7,10 @@
 namespace quorra::simulated {
 namespace {
 
+using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Key;
 using testing::SizeIs;
 
 class Outage : public testing::Test {
@@ -23,6 +26,15 @@ class Outage : public testing::Test {
   uint32_t most_handoffs() {
     return std::ranges::max(study.status().ranks, {}, &coordinator::RankHealth::handoffs).handoffs;
   }
+  uint32_t shards_on(size_t rank) {
+    const coordinator::RankHealth health = study.status().ranks.at(rank);
+    return health.primaries + health.backups;
+  }
+  void lose_rank_1_and_repair() {
+    study.ranks[1].cut_power();
+    launch(10, 1s);
+    ASSERT_EQ(shards_on(1), 0);
+  }
   void expect_every_run() {
     for (int second = 0; !std::ranges::all_of(study.solvers, &Solver::counted); ++second) {
       ASSERT_LT(second, 120);
@@ -37,7 +49,8 @@ class Outage : public testing::Test {
                         .binned = 1,
                         .runs_worth_a_state = 64,
                         .staged_runs = 32,
-                        .checkpoint_log_ratio = 2}};
+                        .checkpoint_log_ratio = 2,
+                        .moves_are_costly = true}};
 };
 
 TEST_F(Outage, RunsAreAcknowledgedWhileTheSurvivorsCopyItsShards) {
@@ -75,6 +88,85 @@ TEST_F(Outage, ASurvivorIsNotShedWhileItSuppliesTheRankThatReturns) {
   for (RankMachine& rank : study.ranks) rank.node().background_queue = {};
   expect_every_run();
   study.await_rest();
+}
+
+TEST_F(Outage, ARankThatReturnsIsNotShedForCopiesThatNoShardNeeds) {
+  lose_rank_1_and_repair();
+  const ShedWatch watch(study);
+  const GapWatch gaps(study);
+  study.start_all();
+  study.await("its first shards", [&] { return shards_on(1) > 0; });
+  study.ranks[1].node().background_queue = 1min;
+  launch(80, 500ms);
+  EXPECT_LT(shards_on(1), 32);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
+  EXPECT_LT(seconds(gaps.longest), 3);
+
+  study.ranks[1].node().background_queue = {};
+  study.await_rest();
+  EXPECT_EQ(shards_on(1), 32);
+}
+
+// Each load ends a few epochs too late, until the runs pause.
+TEST_F(Outage, ARankThatReturnsKeepsItsCopiesWhileTheyKeepPace) {
+  lose_rank_1_and_repair();
+  const ShedWatch watch(study);
+  study.ranks[1].node().background_queue = 2s;
+  study.start_all();
+  launch(60, 500ms);
+  EXPECT_EQ(shards_on(1), 0);
+  study.await(
+      "its first shards", [&] { return shards_on(1) > 0; }, 5s);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
+}
+
+TEST_F(Outage, ARankThatReturnsBeforeTheRepairEndsIsNotShedWhileItCatchesUp) {
+  delay_copies(1min);
+  study.ranks[1].cut_power();
+  launch(100, 100ms);
+  const ShedWatch watch(study);
+  const GapWatch gaps(study);
+  delay_copies(4s);
+  study.start_all();
+  launch(120, 500ms);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
+  EXPECT_LT(seconds(gaps.longest), 3);
+  delay_copies({});
+  expect_every_run();
+  study.await_rest();
+}
+
+TEST_F(Outage, OneOfThreeIsNotShedForAFewStallsButIsOnceItHangs) {
+  const ShedWatch watch(study);
+  const GapWatch gaps(study);
+  for (int stall = 0; stall < 5; ++stall) {
+    study.ranks[1].node().pause();
+    launch(10, 250ms);
+    study.ranks[1].node().resume();
+    launch(2, 250ms);
+  }
+  launch(20, 500ms);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
+
+  study.ranks[1].node().compute_delay = 1h;
+  launch(24, 500ms);
+  EXPECT_THAT(watch.first_shed_at, ElementsAre(Key("rank-1")));
+  EXPECT_LT(seconds(gaps.longest), 3);
+  expect_every_run();
+}
+
+TEST_F(Outage, TheStatusSaysWhyARunThatCannotBeSentAgainWaits) {
+  delay_copies(20s);
+  study.ranks[1].cut_power();
+  launch(10, 1s);
+  EXPECT_THAT(study.complaint(), IsEmpty());
+  const Solver& big = study.launch(RunId(study.solvers.size()), {.unbuffered = true});
+  study.world.run_for(6s);
+  EXPECT_FALSE(big.outcome());
+  EXPECT_THAT(study.complaint(), HasSubstr("runs.client_memory"));
+  delay_copies({});
+  expect_every_run();
+  EXPECT_THAT(study.complaint(), IsEmpty());
 }
 
 }  // namespace

@@ -69,9 +69,12 @@ TEST_F(Moving, RankWhoseCopyingHangsHoldsUpNoOtherMove) {
   await_share(study.add_rank(), 3, 60s);
 }
 
+// The drain needs its copies, so they cannot simply be given up.
 TEST_F(Moving, CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging) {
   RankMachine& hung = study.add_rank();
   hung.node().background_delay = kForEver;
+  study.world.run_for(200ms);
+  study.submit({protocol::Drain{study.ranks[0].name()}});
   for (int change = 0; change < 2; ++change) {
     study.world.run_for(20s);
     study.leader()->start();

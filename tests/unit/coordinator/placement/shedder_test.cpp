@@ -88,6 +88,37 @@ TEST_F(ShedderTest, OneOfThreeRanksIsShedOnlyOnceTheRepairOfAnotherIsOver) {
   EXPECT_THAT(shed(), ElementsAre("c"));
 }
 
+TEST_F(ShedderTest, OneOfThreeLargeRanksIsShedOnlyIfItFallsFarBehindOrStaysLate) {
+  set_ranks("abc");
+  seen.moves_are_costly = true;
+  watch(18s, [](Duration elapsed) {
+    return elapsed % 3s < 2700ms ? Delays{{"c", "", elapsed % 3s}} : Delays{};
+  });
+  watch(2min);
+  EXPECT_THAT(shed(), IsEmpty());
+  watch(11s, [](Duration elapsed) { return Delays{{"c", "", elapsed}}; });
+  EXPECT_THAT(shed(), ElementsAre("c"));
+
+  shedder = Shedder(2);
+  watch(30s, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+
+  shedder = Shedder(2);
+  set_ranks("abcd");
+  watch(5s, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
+TEST_F(ShedderTest, OneOfThreeLargeRanksIsNotShedWhileAnotherCatchesUpInPlace) {
+  set_ranks("abc");
+  seen.moves_are_costly = seen.ranks["a"].rebuilding = true;
+  watch(1min, {{"c", "", 10s}});
+  EXPECT_THAT(shed(), IsEmpty());
+  seen.ranks["a"].rebuilding = false;
+  watch(5s, {{"c", "", 10s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
 TEST_F(ShedderTest, ARepairExcusesNobodyAmongManyRanksOrOnceItIsStuck) {
   seen.ranks["a"].takes_copies = true;
   watch(5s, {{"c", "", 1s}});
