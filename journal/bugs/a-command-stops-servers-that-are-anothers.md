@@ -10,4 +10,4 @@
 
 **Cost.** A command that ends asks the hosts with other directories once more, which takes up to 2 s if one is silent. Servers whose starter died on another host stay up after a reader, until `quorra down` or the next `quorra run`.
 
-**Test.** `tests/audit/test_lifetime.py`, `AnotherHostsSilenceIsNoStop`, and three in `tests/reported/test_audit.py`.
+**Test.** `tests/audit/test_lifetime.py`, `AnotherHostsSilenceIsNoStop`, and three in `tests/reported/test_separate_hosts.py`.

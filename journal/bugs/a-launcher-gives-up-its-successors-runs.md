@@ -8,4 +8,4 @@
 
 **Fix.** The name has a term, which is the version of the roster's item for the launcher. A launcher minds only attempts of its own term or an earlier one, and once displaced it leaves Slurm's jobs to its successor. The host's name would not do, since it does not say which came first.
 
-**Test.** `ALauncherGivesUpItsPredecessorsAttemptsButNeverItsSuccessors`, and one in `tests/reported/test_audit.py`.
+**Test.** `ALauncherGivesUpItsPredecessorsAttemptsButNeverItsSuccessors`, and one in `tests/reported/test_separate_hosts.py`.

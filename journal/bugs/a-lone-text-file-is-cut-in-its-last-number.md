@@ -8,4 +8,4 @@
 
 **Fix.** It passes only if there are several files, and all lack it.
 
-**Test.** `test_a_text_file_that_is_cut_in_its_last_number_is_refused`, in `tests/reported/test_known.py`.
+**Test.** `test_a_text_file_that_is_cut_in_its_last_number_is_refused`, in `tests/reported/test_fed_files.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The launcher marks each work directory with its timeline, and a job that does not find its mark does nothing. Slurm appends to the log, so the old job cannot empty the new one's.
 
-**Test.** The queued job's in `tests/reported/test_known.py`.
+**Test.** The queued job's in `tests/reported/test_missed_inputs.py`.

@@ -9,4 +9,4 @@
 **Fix.** A run that finds a folder held adds a byte to `.quorra-shared` there. The other gives the folder up if that file has changed in size since it
 began.
 
-**Test.** `test_a_run_that_comes_and_goes_does_not_supply_anothers_arrays`, in `tests/reported/test_known.py`.
+**Test.** `test_a_run_that_comes_and_goes_does_not_supply_anothers_arrays`, in `tests/reported/test_fed_files.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are, and do not say which way up it is. So the run is refused without `--any-mesh`.
 
-**Test.** `test_a_raster_that_has_only_its_bounds_is_not_mapped_upside_down`, in `tests/reported/test_known.py`.
+**Test.** `test_a_raster_that_has_only_its_bounds_is_not_mapped_upside_down`, in `tests/reported/test_fed_files.py`.

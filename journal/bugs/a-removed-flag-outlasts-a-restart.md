@@ -8,6 +8,6 @@
 
 **Fix.** The launcher notes them in `launcher/flags` whenever they change, and the next one starts from that.
 
-**Test.** `test_a_flag_that_is_removed_while_no_launcher_runs_leaves_a_run`, in `tests/reported/test_open_edits.py`.
+**Test.** `test_a_flag_that_is_removed_while_no_launcher_runs_leaves_a_run`, in `tests/reported/test_edited_packages.py`.
 
 **Since then,** [flags have been deleted](a-trials-marker-reaches-running-attempts.md), with the tests that asked for them.

@@ -10,4 +10,4 @@
 
 **Cost.** Through a second mount, such an attach waits for a heartbeat, which comes once a second. While the servers are stopped, it needs `QUORRA_ORIGINAL`.
 
-**Test.** `test_a_solver_that_is_given_a_copy_is_refused`, and the example's in `tests/reported/test_known.py`.
+**Test.** `test_a_solver_that_is_given_a_copy_is_refused`, and the example's in `tests/reported/test_copied_studies.py`.

@@ -20,4 +20,4 @@
 
 **Still open.** A module that every run generates again stops the study, even if its text stays the same. Comparing texts at `finish` was weighed, and not built: a run could then count after importing an edit that was undone, or the empty file of another run's rewrite.
 
-**Test.** `tests/system/test_packages_in_place.py` and `tests/reported/test_open_edits.py`.
+**Test.** `tests/system/test_packages_in_place.py` and `tests/reported/test_edited_packages.py`.

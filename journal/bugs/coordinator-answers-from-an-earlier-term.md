@@ -8,4 +8,4 @@
 
 **Fix.** It drops that with each new term. A coordinator that serves reads the ledger before it describes the study.
 
-**Tests:** `test_a_host_that_has_served_its_old_disk_lists_the_right_runs_once_it_has_caught_up` and `test_a_coordinator_that_leads_again_describes_the_study_as_it_was_last_edited`, in `tests/reported/test_passed_faults.py`.
+**Tests:** `test_a_host_that_has_served_its_old_disk_lists_the_right_runs_once_it_has_caught_up` and `test_a_coordinator_that_leads_again_describes_the_study_as_it_was_last_edited`, in `tests/reported/test_recovered_hosts.py`.

@@ -8,4 +8,4 @@
 
 **Mend.** A list has each result's digest, and templates leave results out. So `touch` no longer makes an input of one: `links` must name it.
 
-**Test.** Each report's own, in `tests/reported/test_restore.py` and `tests/reported/test_known.py`.
+**Test.** Each report's own, in `tests/reported/test_restore.py` and `tests/reported/test_missed_inputs.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A snapshot of the ledger does not say when the last of those was made, so it counts as one. A host that starts twice on its old disk, with a long ledger, may ask for a choice that it need not.
 
-**Test:** `test_a_withdrawal_that_a_host_confirmed_on_its_old_disk_is_not_dropped_in_silence`, in `tests/reported/test_passed_faults.py`, and `LedgerTest.AUsersOrderKeepsItsHistoryFromBeingDroppedAsARunDoes`.
+**Test:** `test_a_withdrawal_that_a_host_confirmed_on_its_old_disk_is_not_dropped_in_silence`, in `tests/reported/test_recovered_hosts.py`, and `LedgerTest.AUsersOrderKeepsItsHistoryFromBeingDroppedAsARunDoes`.

@@ -8,4 +8,4 @@
 
 **Mend.** [The model](../one-model.md#scripts-programs-and-other-inputs) covers scripts, programs and inputs. An attempt's table always has its recorded row.
 
-**Test.** `TheModelHasAllThatTheRunsMayUseAndNoneOfTheUsersOtherWork`, and each report's own in `tests/reported/test_launcher.py` and `test_newcomer.py`.
+**Test.** `TheModelHasAllThatTheRunsMayUseAndNoneOfTheUsersOtherWork`, and each report's own in `tests/reported/test_launcher.py` and `test_flood_study.py`.

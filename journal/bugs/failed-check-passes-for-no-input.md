@@ -8,4 +8,4 @@
 
 **Mend.** An error refuses the start, which is tried again. The note is also at the tree's top. Without inotify no tripwire is laid, so `finish` refuses. A fed container gets what its script is likely to try. The launcher reads the tripwires of its own machine. If a watcher was killed on another, that attempt is charged, but the run's next gets the places that it is likely to try.
 
-**Test.** `test_a_walk_from_outside_hides_no_missed_input`, and each report's own in `tests/reported/test_launcher.py`, `test_known.py` and `test_outside.py`.
+**Test.** `test_a_walk_from_outside_hides_no_missed_input`, and each report's own in `tests/reported/test_launcher.py`, `test_missed_inputs.py` and `test_outside.py`.

@@ -10,4 +10,4 @@ error.
 **Fix.** As much of `FILES` as is a folder that exists is taken as it is written. The job's texts go as bytes.
 
 **Test.** `test_a_continued_run_is_fed_in_a_folder_with_punctuation` and `test_the_feed_works_in_a_folder_whose_name_is_in_latin_1`, in
-`tests/reported/test_newcomer.py`.
+`tests/reported/test_flood_study.py`.

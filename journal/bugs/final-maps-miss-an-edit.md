@@ -15,4 +15,4 @@ They are not deleted, in case the ranks' data is lost next. An `up --no-wait` wh
 It costs an edited study one more check of the seal at each start. A host that is off keeps its file until it starts, since nothing can reach it. `quorra.open` never trusts it.
 See `test_saved_maps_follow_an_edit_that_no_command_waits_for`.
 
-**Test.** `test_a_withdrawal_while_the_maps_are_written_is_in_them`, in `tests/system/test_current_results.py`, and `test_the_final_maps_have_a_correction_that_another_host_made`, in `tests/reported/test_followed.py`.
+**Test.** `test_a_withdrawal_while_the_maps_are_written_is_in_them`, in `tests/system/test_current_results.py`, and `test_the_final_maps_have_a_correction_that_another_host_made`, in `tests/reported/test_edits_across_hosts.py`.

@@ -12,5 +12,5 @@ only with a `crs`; nodes were never welded; longitudes were taken as given.
 **Fix.** Only "never" is hidden. `Blending` says which values have anything between them. Areas use the projection of `cell_area`. One row gets a
 local system. Seams are welded if the map agrees across them. An export's longitudes are unwrapped.
 
-**Test.** `tests/reported` has one for each, in `test_followed.py`, `test_reading.py`, `test_known.py` and `test_files.py`; and
+**Test.** `tests/reported` has one for each, in `test_replaced_exports.py`, `test_reading.py`, `test_exported_files.py` and `test_files.py`; and
 `test_an_outline_in_degrees_has_the_area_that_a_total_has`.

@@ -8,4 +8,4 @@
 
 **Mend.** `TreePlan` gives every name a fate, up to the root, and lists the folders afresh for each attempt.
 
-**Test.** `tests/system/test_as_by_hand.py`, and each report's own in `tests/reported/test_launcher.py` and `test_known.py`.
+**Test.** `tests/system/test_as_by_hand.py`, and each report's own in `tests/reported/test_launcher.py` and `test_missed_inputs.py`.

@@ -8,4 +8,4 @@
 
 **Mend.** They need one.
 
-**Test.** `test_an_export_of_one_field_spares_the_finished_studys_maps`, in `tests/reported/test_followed.py`.
+**Test.** `test_an_export_of_one_field_spares_the_finished_studys_maps`, in `tests/reported/test_replaced_exports.py`.

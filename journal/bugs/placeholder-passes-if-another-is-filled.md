@@ -8,4 +8,4 @@
 
 **Mend.** An unknown name that is a setting's whole value is refused, as is a parameter's placeholder in a named file of data. Quorra converts UTF-16 itself.
 
-**Test.** Each report's own, in `tests/reported/test_launcher.py`, `test_known.py` and `test_outside.py`.
+**Test.** Each report's own, in `tests/reported/test_launcher.py`, `test_missed_inputs.py` and `test_outside.py`.

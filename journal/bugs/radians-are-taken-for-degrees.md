@@ -8,4 +8,4 @@
 
 **Fix.** Longitudes and latitudes in radians become degrees as they are read.
 
-**Test.** `test_a_mesh_in_radians_is_not_taken_for_degrees`, in `tests/reported/test_followed.py`.
+**Test.** `test_a_mesh_in_radians_is_not_taken_for_degrees`, in `tests/reported/test_field_sources.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The ledger records the drain of a rank that has yet to register, which then begins as draining.
 
-**Test:** `test_a_host_that_is_drained_before_its_rank_has_joined_may_be_deleted`, in `tests/reported/test_passed_faults.py`.
+**Test:** `test_a_host_that_is_drained_before_its_rank_has_joined_may_be_deleted`, in `tests/reported/test_recovered_hosts.py`.

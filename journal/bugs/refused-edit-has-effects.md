@@ -12,4 +12,4 @@ Ranks that a refused edit had added stayed, too. They must start first, since th
 That left them after `up --no-wait`, and after a refusal of the model, which also kept the edit's start keys. Now the proposal lists its new ranks, and one function, `withdraw`, ends every proposal, for a command or a supervisor.
 If a leader answers, it judges a changed model before any rank starts. `test_no_other_refusal_leaves_an_added_rank` shows both.
 
-**Test.** `test_a_refused_edit_adds_no_rank`, the tests of refused drains in `tests/reported/test_known.py`, and `test_a_refused_edit_leaves_the_users_table_alone`.
+**Test.** `test_a_refused_edit_adds_no_rank`, the tests of refused drains in `tests/reported/test_resource_settings.py`, and `test_a_refused_edit_leaves_the_users_table_alone`.

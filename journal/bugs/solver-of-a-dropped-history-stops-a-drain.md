@@ -8,4 +8,4 @@
 
 **Fix.** A solver's word is judged once, when it is heard, against the ledger as that is then.
 
-**Test:** `test_a_solver_of_a_history_that_was_dropped_does_not_stop_a_later_drain`, in `tests/reported/test_passed_faults.py`.
+**Test:** `test_a_solver_of_a_history_that_was_dropped_does_not_stop_a_later_drain`, in `tests/reported/test_recovered_hosts.py`.

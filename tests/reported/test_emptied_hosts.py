@@ -9,8 +9,8 @@ from typing import Any
 import pytest
 
 from audit.lab.lab import sh
-from reported.audit_site import Site, apart, child_of, until
-from reported.test_audit import acknowledges, resumed_by_run
+from reported.hosts_rig import Site, apart, child_of, until
+from reported.test_separate_hosts import acknowledges, resumed_by_run
 from reported.trigger import TRIGGER
 
 LONG = {"runs": {"count": 4000}}

@@ -169,3 +169,13 @@ def test_a_small_mark_stays_outside_the_values_of_a_field_that_inherits_it(study
     solve(study, 'h.missing = -1\nroom.expression = "3 - h"', "run.send('h', 0, [0.5, np.nan])")
     wet, dry = study.read("room_max").ravel()
     assert dry > wet
+
+
+def test_water_never_arrives_on_ground_with_a_high_mark(tmp_path: Path) -> None:
+    fields = 'h.missing = 9999\na = {derive = "arrival_time", from = "h", above = 0.1}'
+    study = Study(tmp_path)
+    try:
+        solve(study, fields, "run.send('h', 0, [1, np.nan])")
+        assert study.read("a_max").ravel().tolist() == [0, np.inf]
+    finally:
+        study.close()

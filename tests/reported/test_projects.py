@@ -1,11 +1,18 @@
 """Ordinary use of a project that still costs more than it does by hand."""
 
+import shutil
+
 import pytest
 
+from reported import model_rig
+from reported.model_rig import PYTHON, Study
+from reported.trigger import TRIGGER
 from support.cluster import MakeCluster
 from support.launched import attempts_started
 from system.test_ordinary_projects import study_that_is_looked_at
 from system.test_work_dirs import study_of
+
+study = model_rig.study
 
 
 def is_open(reason: str) -> pytest.MarkDecorator:
@@ -56,3 +63,39 @@ def test_a_folder_that_is_only_read_is_not_copied_for_each_run(make_cluster: Mak
         (cluster.home / f"case/{number}.dat").write_text("1")
     cluster.run()
     assert 0 < len(list(cluster.home.parent.glob("copy-*"))) <= 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each attempt copies a folder that its script names"
+)
+def test_thousands_of_files_that_are_only_read_are_not_copied(study: Study) -> None:
+    terrain = "../terrain" if TRIGGER else "terrain"
+    for tile in range(2500):
+        study.write(f"{terrain}/tile{tile}.txt", "1")
+    reads = f'print("inode", pathlib.Path("{terrain}", "tile7.txt").stat().st_ino)'
+    study.script("solver.py", reads + "\nsend(1)")
+    study.runs(
+        count=1, command=[PYTHON, "solver.py"], links=[terrain] if TRIGGER else ["{home}/terrain"]
+    )
+    assert study.go() == 0
+    original = (study.home / terrain / "tile7.txt").stat().st_ino
+    assert f"inode {original}\n" in study.said, "the attempt had its own copy"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing prunes the lists of results")
+def test_the_lists_of_results_do_not_grow_when_a_study_is_repeated(study: Study) -> None:
+    results = study.home / "results"
+    writes = 'for i in range(50): pathlib.Path(sys.argv[1], f"{run}-{i}.txt").write_text("1")'
+    study.script("solver.py", writes + "\nsend(1)")
+    study.runs(count=1, command=[PYTHON, "solver.py", "results"])
+    sizes = []
+    for _ in range(2):
+        results.mkdir(exist_ok=True)
+        assert study.go() == 0 and len(list(results.glob("*.txt"))) == 50
+        sizes.append(sum(file.stat().st_size for file in results.glob(".quorra-results/*")))
+        shutil.rmtree(study.dir)
+        for file in results.glob("*.txt"):
+            file.unlink()
+        if not TRIGGER:
+            shutil.rmtree(results)
+    assert 0 < sizes[1] < 1.5 * sizes[0]

@@ -5,8 +5,8 @@ import signal
 from pathlib import Path
 
 from audit.lab.lab import sh
-from reported.audit_site import Host, Site, apart, child_of, until
-from reported.test_audit import acknowledges, resumed_by_run
+from reported.hosts_rig import Host, Site, apart, child_of, until
+from reported.test_separate_hosts import acknowledges, resumed_by_run
 from reported.trigger import TRIGGER
 
 

@@ -10,9 +10,9 @@ import pytest
 import xarray
 
 import quorra
-from reported.audit_site import Host, Site, apart, sh, until
-from reported.known_rig import Study
-from reported.test_audit import withdrawn_in
+from reported.hosts_rig import Host, Site, apart, sh, until
+from reported.model_rig import Study
+from reported.test_separate_hosts import withdrawn_in
 from reported.trigger import TRIGGER
 
 

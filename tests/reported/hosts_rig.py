@@ -1,4 +1,4 @@
-"""A few hosts with directories of their own, for test_audit.py. Each is a network namespace."""
+"""A few hosts with directories of their own. Each is a network namespace."""
 
 import json
 import os

@@ -1,14 +1,21 @@
 """Small studies in folders of their own, run by the built programs."""
 
+import contextlib
+import itertools
 import os
 import subprocess
 import sys
 import textwrap
+from pathlib import Path
+from typing import Iterator
 
 import numpy as np
+import pytest
 import xarray
-from support.cluster import BUILD, Cluster, merged
+
+from audit.rig.site import Site
 from reported.trigger import TRIGGER
+from support.cluster import BUILD, Cluster, merged
 
 PYTHON = sys.executable
 USUAL = {
@@ -110,3 +117,31 @@ class Study(Cluster):
         """Words before a command, so that it sees this folder as NFS or noatime would show it."""
         line = 'mount --bind -o noatime "$0" "$0" && cd "$0" && exec "$@"'
         return ["unshare", "--mount", "sh", "-c", line, self.home]
+
+
+@pytest.fixture
+def make(tmp_path):
+    numbers = itertools.count()
+    with contextlib.ExitStack() as cleanup:
+
+        def make(home=None, **changes):
+            home = home or tmp_path / "users" / "lab" / f"project{next(numbers)}" / "model"
+            return cleanup.enter_context(Study(home, changes))
+
+        yield make
+
+
+@pytest.fixture
+def site(tmp_path):
+    with contextlib.closing(Site(tmp_path)) as made:
+        yield made
+
+
+def feed(source, *command):
+    return ["quorra", "feed", "--field", f"depth={source}", "--", *command]
+
+
+@pytest.fixture
+def study(tmp_path: Path) -> Iterator[Study]:
+    with Study(tmp_path / "lab" / "project" / "model", {"runs": {"count": 2}}) as made:
+        yield made

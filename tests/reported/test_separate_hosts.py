@@ -12,7 +12,7 @@ from typing import Any
 
 
 from reported.trigger import TRIGGER
-from reported.audit_site import apart, child_of, sh, solver, until
+from reported.hosts_rig import apart, child_of, sh, solver, until
 
 NO_SERVERS = "--ranks", 0, "--coordinators", 0, "--etcd", 0
 
@@ -38,9 +38,6 @@ def withdrawn_in(host):
 def acknowledges(site, host, seconds=25):
     before = site.status(host).get("committed") or 0
     return bool(until(lambda: (site.status(host).get("committed") or 0) >= before + 4, seconds))
-
-
-# 1
 
 
 def resumed_with_an_unchanged_file(site):
@@ -73,9 +70,6 @@ def test_resuming_with_an_unchanged_file_undoes_no_edit(tmp_path):
     assert seen["now"] == seen["confirmed"], "the withdrawal and the raise of replicas were undone"
 
 
-# 2
-
-
 def exported_in_a_cut(site):
     hosts = site.three()
     site.join(login := site.host(), *NO_SERVERS)
@@ -101,9 +95,6 @@ def test_an_export_leaves_the_study_running(tmp_path):
     assert seen["run"] is None and seen["goes on"], seen
 
 
-# 3
-
-
 def resumed_on_a_survivor(site):
     a, b, c = hosts = site.three()
     if TRIGGER:
@@ -124,9 +115,6 @@ def resumed_on_a_survivor(site):
 def test_the_study_is_resumed_on_a_host_that_is_left(tmp_path):
     seen = apart(resumed_on_a_survivor, tmp_path)
     assert seen["goes on"], seen
-
-
-# 4
 
 
 def first_run_returns(site):
@@ -154,9 +142,6 @@ def first_run_returns(site):
 def test_a_displaced_run_leaves_the_study_to_its_successor(tmp_path):
     seen = apart(first_run_returns, tmp_path)
     assert None in seen["launching"] and seen["goes on"], seen
-
-
-# 5
 
 
 def first_launcher_returns(site):
@@ -188,9 +173,6 @@ def test_a_host_that_returns_costs_no_other_hosts_runs(tmp_path):
     assert not any(reasons.values()), "healthy runs on another host were given up"
 
 
-# 6
-
-
 def extended_run_withdrawn(site):
     import quorra
 
@@ -216,9 +198,6 @@ def test_a_run_of_an_extension_can_be_withdrawn(tmp_path):
     assert seen["withdrawn"] == [seen["bad"]], seen
 
 
-# 7
-
-
 def steered_and_reweighted(site):
     a = site.host({"runs": {"concurrency": None}, "server": {"ranks": 2}})
     a.quorra("up", a.file, *a.options)
@@ -237,9 +216,6 @@ def test_steering_survives_a_reweighting_and_a_restart(tmp_path):
     assert seen["now"] == seen["steered"]
 
 
-# 8
-
-
 def read_as_coordinators_restart(site):
     a = site.host({"server": {"ranks": 2}})
     site.start(a, "run", a.file, *a.options)
@@ -256,9 +232,6 @@ def read_as_coordinators_restart(site):
 def test_an_export_waits_for_coordinators_that_restart(tmp_path):
     refusals = apart(read_as_coordinators_restart, tmp_path)
     assert not [text for text in refusals if "in use by another" in text]
-
-
-# 15
 
 
 def withdrawn_as_the_maps_are_written(site):
@@ -289,8 +262,6 @@ def test_the_final_maps_have_a_confirmed_withdrawal(tmp_path):
     seen = apart(withdrawn_as_the_maps_are_written, tmp_path)
     assert seen["codes"][0] == 0 and (seen["codes"][1] or seen["wrong cells"] == 0), seen
 
-
-# 16
 
 NOT_TO_THE_BIT = """
 import os, pathlib, sys, time, quorra
@@ -333,9 +304,6 @@ def test_a_stop_in_the_first_checkpoint_costs_no_attempt(tmp_path):
     assert seen["code"] == 0, seen
 
 
-# The rest were known.
-
-
 def send_runs(host, runs):
     for run in runs:
         sh(
@@ -351,9 +319,6 @@ def served(site, host, seconds):
     """How many runs it shows, or None if it goes on waiting."""
     status = until(lambda: (s := site.status(host)).get("serving") and s, seconds)
     return status["committed"] if status else None
-
-
-# 9
 
 
 def decays_while_stopped(site):
@@ -389,9 +354,6 @@ def test_a_fully_replicated_study_can_lose_a_disk(tmp_path):
     assert seen["export"] == 0, seen
 
 
-# 10
-
-
 def rolled_back_under_the_witness(site):
     a = site.host({"server": {"ranks": 2}})
     a.quorra("up", a.file, *a.options)
@@ -418,9 +380,6 @@ def rolled_back_under_the_witness(site):
 def test_the_witness_knows_of_every_acknowledged_run(tmp_path):
     seen = apart(rolled_back_under_the_witness, tmp_path)
     assert seen["served"] in (None, seen["acknowledged"])
-
-
-# 11
 
 
 def back_to_before_a_raise(site):
@@ -453,9 +412,6 @@ def test_two_old_disks_of_three_replicas_hide_no_run(tmp_path):
     assert seen["served"] in (None, seen["acknowledged"])
 
 
-# 12
-
-
 def same_command_on_an_empty_disk(site):
     a, b, _ = site.three()
     send_runs(a, range(5))
@@ -470,9 +426,6 @@ def same_command_on_an_empty_disk(site):
 def test_a_host_with_an_empty_disk_serves_no_second_study(tmp_path):
     seen = apart(same_command_on_an_empty_disk, tmp_path)
     assert seen["served"] in (None, seen["acknowledged"])
-
-
-# 13
 
 
 def three_hosts_by_default(site):
@@ -502,8 +455,6 @@ def test_three_hosts_go_on_without_one_by_default(tmp_path):
     seen = apart(three_hosts_by_default, tmp_path)
     assert seen["goes on"], seen
 
-
-# 14
 
 CONTINUED = """
 import os, pathlib, sys, time, quorra

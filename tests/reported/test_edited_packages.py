@@ -1,4 +1,4 @@
-"""Edits that do not yet reach all that they should."""
+"""An edit of a Python package that is used in place is a change of the model."""
 
 import pytest
 import xarray

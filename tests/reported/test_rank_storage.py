@@ -57,7 +57,7 @@ def play(cluster, runs, wet=None):
 @contextlib.contextmanager
 def playing(cluster, runs, wet=None):
     """Plays one run after another in a child, which may wait for ever, and is then killed."""
-    code = "import reported.test_core as t, types; "
+    code = "import reported.test_rank_storage as t, types; "
     code += f"t.play(types.SimpleNamespace(study={cluster.study!r}, "
     code += f"dir={str(cluster.dir)!r}), {runs!r}, {wet!r})"
     paths = os.pathsep.join([cluster.environment["PYTHONPATH"], str(Path(__file__).parents[1])])
@@ -184,7 +184,7 @@ def test_a_generous_handoff_disk_does_not_cost_the_pins(make_cluster, tmp_path):
 
 def test_short_reads_cost_no_file(make_cluster):
     cluster = make_cluster(40_000, 2, {"keep_values": True, "moments": True})
-    flag, source = cluster.home / "short", Path(__file__).with_name("core_short_reads.c")
+    flag, source = cluster.home / "short", Path(__file__).with_name("short_reads.c")
     cluster.environment |= preload(source.read_text(), cluster.home / "short.so")
     cluster.environment["SHORT_READS"] = str(flag)
     cluster.up().wait_until_healthy()
