@@ -15,7 +15,7 @@ set(stated_options -O3 -fno-trapping-math --param=max-completely-peel-times=4
 if(kernel_options MATCHES "-O0")
   set(stated_options -O0)
 endif()
-set_source_files_properties(stated/slotted.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
+set_source_files_properties(old_formats/slotted.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
 set_source_files_properties(packed/sketch.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
 set_source_files_properties(moments/moments.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
 

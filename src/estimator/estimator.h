@@ -136,7 +136,7 @@ class Estimator {
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision);
 
-// For tests of packed tiles: make_estimator()'s for a stated error, without stated/converting.h.
+// For tests of packed tiles: make_estimator()'s for a stated error, which reads no old_formats/.
 std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec,
                                                        Precision precision);
 

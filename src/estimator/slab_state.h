@@ -19,7 +19,7 @@ struct Settled {
   Buffer counts;         // what the codes add up to
   Buffer escapes;        // what the escapes since the last round come to
   Buffer kept;           // the values of the series that keep them, as [run][kept cell]
-  bool slotted = false;  // see stated/converting.h
+  bool slotted = false;  // see old_formats/converting.h
 };
 
 // Immutable, and cheap to copy: any thread may read one while later ones are made from it.

@@ -1,6 +1,6 @@
-#include "estimator/stated/converting.h"
+#include "estimator/old_formats/converting.h"
 
-#include "estimator/stated/slotted.h"
+#include "estimator/old_formats/slotted.h"
 
 namespace quorra::estimator::stated {
 namespace {

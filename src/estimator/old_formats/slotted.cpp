@@ -1,9 +1,9 @@
-#include "estimator/stated/slotted.h"
+#include "estimator/old_formats/slotted.h"
 
 #include <optional>
 
+#include "estimator/old_formats/slotted_codes.h"
 #include "estimator/stated/series.h"
-#include "estimator/stated/slotted_codes.h"
 
 namespace quorra::estimator::stated {
 namespace {

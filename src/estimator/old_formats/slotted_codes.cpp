@@ -1,4 +1,4 @@
-#include "estimator/stated/slotted_codes.h"
+#include "estimator/old_formats/slotted_codes.h"
 
 #include <algorithm>
 #include <bit>
