@@ -23,13 +23,12 @@ set(CMAKE_CXX_ARCHIVE_APPEND "<CMAKE_AR> qT <TARGET> <LINK_FLAGS> <OBJECTS>")
 include(CMakeDependentOption)
 # Builds without the servers' dependencies; the time saved was not measured. Off because there is
 # then no `quorra` program. Turn it on where a solver's system is too old for the bundle's library.
-# No journal entry is about this option; journal/installing.md is about that library's dependencies.
+# See journal/installing.md.
 option(QUORRA_LIBRARY_ONLY "Build only the solver's library, which has few dependencies" OFF)
 cmake_dependent_option(QUORRA_TESTS "Build the tests and benchmarks" ON
                        "NOT QUORRA_LIBRARY_ONLY" OFF)
-# Finds memory errors and races. Off because a simulated seed took 0.8 s for 60 ms, before 0.4.0.
-# Turn it on, by the presets asan and tsan, after changing threads or ownership. See
-# journal/simulation.md.
+# Finds memory errors and races. Off because it makes a simulated seed many times slower. Turn it
+# on, by the presets asan and tsan, after changing threads or ownership. See journal/simulation.md.
 set(QUORRA_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(GNUInstallDirs)

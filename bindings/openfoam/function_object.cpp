@@ -573,9 +573,9 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   const dictionary settings_;
-  // Sends the fields once, when the run ends, after however many iterations; there is no gain to
-  // measure. Off because a transient run has many steps. Turn it on for a steady solver. No journal
-  // entry is about this key; journal/openfoam.md is about the function object.
+  // Sends the fields once, when the run ends, after however many iterations. Off because a
+  // transient run has many steps, and each of them is to be mapped. Turn it on for a steady solver.
+  // See journal/plain-options.md.
   const bool steady_ = settings_.lookupOrDefault("steady", false);
   const double end_time_ = time_.endTime().value();
   // The mesh may move before the run attaches.

@@ -90,7 +90,7 @@ typedef struct quorra_options {
   uint64_t memory_bytes;
   /* Optional. Polled during long waits; a nonzero result ends the wait with QUORRA_UNKNOWN.
    * It has no gain to measure, and is off because only the solver knows when to give up. Set it if
-   * the solver catches signals. No journal entry is about it. */
+   * the solver catches signals. See journal/plain-options.md. */
   int (*interrupted)(void* context);
   void* interrupted_context;
   /* Optional, and advised. Where this rank's cells are: `axes` coordinates, 1 to 3, for each of

@@ -203,9 +203,8 @@ Command::Action define_export(CLI::App& app) {
                      "In NAME.gpkg, outline the areas where each --map is above these values")
           ->delimiter(',')
           ->allow_extra_args(false),
-      // Gives every run's hydrograph; there is no gain to measure. Off because the file then grows
-      // with the runs. Turn it on to plot or check single runs. No journal entry is about this
-      // option; journal/solvers-meshes-and-gauges.md is about gauges.
+      // Gives every run's hydrograph. Off because the file then grows with the runs. Turn it on to
+      // plot or check single runs. See journal/plain-options.md.
       app.add_flag("--each-run", options->each_run,
                    "In NAME.csv, write each run's values in place of the percentiles"),
       app.add_option("--step", options->step, "Only this step, counting from 0")->needs(file),

@@ -256,10 +256,9 @@ Command::Action define(CLI::App& app) {
                  "A file, or a text in it, that shows a good end. Without it, no run may end early")
       ->type_name("FILE[:TEXT]");
   app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
-  // A .vtu of a million cells then took 0.45 s a step for 1.1, on a busy machine. Off because
-  // misplaced values would count unnoticed. Turn it on only if the check refuses files that you
-  // know to be in the study's order. See
-  // journal/bugs/only-one-fields-files-are-checked-for-mesh.md.
+  // Spares the time that it takes to read and compare each file's mesh. Off because misplaced
+  // values would count unnoticed. Turn it on only if the check refuses files that you know to be in
+  // the study's order. See journal/bugs/only-one-fields-files-are-checked-for-mesh.md.
   app.add_flag("--any-mesh", options->any_mesh, "Do not check the files' mesh against the study's");
   // Lifts a refusal, and has no gain to measure. Off because the maps show each cell where it
   // began. Turn it on if a map of each cell is what you want, as on a structure that bends. See

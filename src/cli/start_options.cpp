@@ -28,9 +28,9 @@ void add_host_options(CLI::App& app, cluster::HostConfig& host_config) {
   app.add_option("--base-port", host_config.base_port,
                  "Listen on fixed ports, counting up from this one")
       ->check(CLI::Range(1024, 65000));
-  // Takes the nodes' writing off a shared file system; the gain was not measured. Off because the
-  // study's directory then no longer holds all of it, which backups must allow for. Give it if the
-  // hosts have local disks that outlast the job. No journal entry is about it.
+  // Takes the nodes' writing off a shared file system. Off because the study's directory then no
+  // longer holds all of the study, which backups must allow for. Give it if the hosts have local
+  // disks that outlast the job. See journal/plain-options.md.
   app.add_option("--data-dir", host_config.data_dir,
                  "Keep new servers' data in this folder, such as one on a local disk");
 }

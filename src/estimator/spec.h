@@ -51,24 +51,24 @@ using QuantileOfRun = std::function<Quantile(uint32_t run_id)>;
 
 // All that shapes a field's state, apart from its precision. Fixed for the life of a study.
 struct EstimatorSpec {
-  // kStated, which `error` turns on, fixes every cell's error in advance; without it Lockgate's
-  // worst bound was 25 points, in 0.1.0. Off because a float32 series takes up to 290 bytes for
-  // 128, with error = 2 and 4,000 runs. Turn it on if a bound is needed beforehand, and `quorra
-  // plan` shows that it fits. See journal/stated-error.md. kCompact takes 40 bytes for 128. Off
-  // because it guarantees nothing, and its mean error was up to 2.8 points, against 0.19. Choose it
-  // only if nothing else fits. See journal/step-size.md.
+  // kStated, which `error` turns on, fixes every cell's error in advance; without it, a cell's
+  // bound is known only afterwards, and may be wide. Off because a float32 series takes up to 290
+  // bytes for 128, with error = 2 and 4,000 runs. Turn it on if a bound is needed beforehand, and
+  // `quorra plan` shows that it fits. See journal/stated-error.md. kCompact takes 40 bytes for 128.
+  // Off because it guarantees nothing, and its errors can be many times larger. Choose it only if
+  // nothing else fits. See journal/step-size.md.
   EstimatorKind kind = EstimatorKind::kBracketed;
   std::vector<double> percentiles = {1, 5, 50, 95, 99};  // ascending, each in (0, 100)
   uint32_t planned_runs = 0;                             // of a scenario, when the study began
   uint64_t seed = 0;                                     // picks the sample that keeps its values
-  // Gauges have exact percentiles; there is no other gain to measure. None by default, since each
-  // keeps every run's values in memory. List the few cells that matter most. No journal entry is
-  // about them.
+  // A gauge is a cell whose percentiles are exact. There are none by default, since each keeps
+  // every run's values in memory. List the few cells that matter most. See
+  // journal/plain-options.md.
   std::vector<uint64_t> gauges;  // ascending cells that keep their values
   StatedError stated;            // only for kStated, as is the next
-  // An exceedance is then exact, and not an interval; the gain was not measured. None by default,
-  // since they need `error`, and must be known before the study. List heights such as a wall's. No
-  // journal entry is about them.
+  // The chance of exceeding a listed threshold is exact, and not an interval. There are none by
+  // default, since they need `error`, and must be known before the study. List heights such as a
+  // wall's. See journal/plain-options.md.
   std::vector<double> thresholds;  // ascending; their exceedance is counted exactly
   QUORRA_FIELDS(kind, percentiles, planned_runs, seed, gauges, stated, thresholds)
   // These are a field's alone, and are not encoded. Sensitivity to any inputs needs moments.

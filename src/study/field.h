@@ -35,9 +35,9 @@ struct Source {
   std::string name;
   uint32_t place = 0;
   uint32_t steps = 1;
-  // These two let a solver send cells that have no value; there is no gain to measure. They are off
-  // because NaN usually means that the run has diverged. Set them if the solver masks its dry
-  // cells. No journal entry is about these keys; journal/python-arrays.md is about masks.
+  // These two let a solver send cells that have no value. They are off because NaN usually means
+  // that the run has diverged. Set them if the solver masks its dry cells. See
+  // journal/python-arrays.md and journal/plain-options.md.
   std::optional<double> missing;     // what NaN stands for; without it, NaN is refused
   std::optional<double> fill_value;  // stands for the same
   std::vector<double> times;         // of its steps, if a field that is a time is derived from it
@@ -98,17 +98,17 @@ struct Field {
   std::vector<uint64_t> gauges;    // as in EstimatorSpec
   std::vector<double> thresholds;  // likewise
   // Gives the mean, standard deviation, skewness and kurtosis. Off because it adds 68 bytes to a
-  // float32 series and a byte a value to the log, and the estimator took 5.1 ns a value for 3.0 in
-  // 0.3.0. Turn it on if you need more than percentiles. See journal/moments.md.
+  // float32 series and a byte a value to the log, and slows the estimator. Turn it on if you need
+  // more than percentiles. See journal/moments.md.
   bool moments = false;
   // `sensitivity` maps each input's share of the variance, with no further runs. Off because each
-  // input adds 24 bytes to a series, and with six the estimator took 6.4 ns a value in 0.3.0. Turn
-  // it on to learn which input matters where. See journal/moments.md.
+  // input adds 24 bytes to a series, and slows the estimator further. Turn it on to learn which
+  // input matters where. See journal/moments.md.
   std::vector<Input> inputs;  // of its sensitivity, which needs moments
   // Keeps every run's values, for questions that are thought of afterwards. Off because runs are
-  // not to be stored: Lockgate's peak alone takes 128 GB a copy, and in 0.3.0 keeping values added
-  // 2.1 to 2.6 times their size to the writing. Turn it on for a small field, such as a peak or a
-  // wall. See journal/kept-values.md.
+  // not to be stored: Lockgate's peak alone takes 128 GB a copy as floats, and the ranks must write
+  // all that besides their logs. Turn it on for a small field, such as a peak or a wall. See
+  // journal/kept-values.md.
   bool keep_values = false;
   // Gives a verdict on whether the runs are enough, which `stop_at` acts on; the saving was not
   // measured. Off because only the user knows what error is small enough, and more series then keep

@@ -15,9 +15,9 @@ namespace quorra::inline platform {
 // An etcd that someone else runs. Everything is optional.
 struct ExternalEtcd {
   // From QUORRA_ETCD_USER, QUORRA_ETCD_PASSWORD and so on: the names below, in capitals.
-  // They let a study log in to such an etcd, and have no gain to measure. They are unset by default
-  // because the study's own etcd needs none. Set them if `server.etcd` names one that asks for
-  // them. No journal entry is about them.
+  // They let a study log in to such an etcd. They are unset by default because the study's own etcd
+  // needs none. Set them if `server.etcd` names one that asks for them. See
+  // journal/plain-options.md.
   static ExternalEtcd from_environment();
 
   std::string user;

@@ -24,10 +24,10 @@ struct Parameter {
 };
 
 struct Design {
-  // kSobol halved the error of p99 for one smooth model of three inputs, 0.47% for 0.94%, as its
-  // points were drawn before 0.4.0. Off because it makes confidence intervals about 1.4 times as
-  // wide. Choose it for few inputs and a smooth response. kMonteCarlo had 1.58%: choose it only if
-  // the runs must be independent. See journal/design-of-experiments.md.
+  // kSobol spreads the runs more evenly, which can lower the sampling error of a smooth model. Off
+  // because it makes confidence intervals about 1.4 times as wide. Choose it for few inputs and a
+  // smooth response. kMonteCarlo has the largest sampling error: choose it only if the runs must be
+  // independent. See journal/design-of-experiments.md.
   Sampling sampling = Sampling::kLatinHypercube;
   uint64_t seed = 0;
   std::vector<Parameter> parameters;          // drawn independently of each other
