@@ -6,7 +6,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 import numpy as np
 import pytest
@@ -15,6 +15,7 @@ import xarray as xr
 from support.cluster import BUILD, ROOT, Argument, MakeCluster
 from support.preload import preload
 from support.solvers import assert_maps_hold_exactly, mpirun
+from support.synthetic import Ensemble
 from support.users import USER
 
 TRIAL = "share/quorra/trial.toml"
@@ -55,6 +56,34 @@ def assert_trial_is_whole(directory: Path) -> None:
         assert np.isfinite(maps.depth).all() and maps.depth.max() > 0
 
 
+def write_trial_within_a_centimetre(folder: Path) -> None:
+    """Writes centimetre.toml, which is the trial with `absolute_error` in place of `error`."""
+    trial = (ROOT / "examples" / "bundle" / "study.toml").read_text()
+    study = trial.replace("error = 2\n", "").replace("[runs]", "absolute_error = 0.01\n[runs]")
+    assert study.count("error =") == 1
+    (folder / "centimetre.toml").write_text(study)
+    (folder / "centimetre.toml").chmod(0o644)
+
+
+def assert_is_within_a_centimetre(directory: Path) -> None:
+    assert_trial_is_whole(directory)
+    solver = Ensemble("spillway", cells=800, steps=10, columns=40)
+    sent = solver.values(range(50), np.arange(800), np.arange(10)[:, None])
+    with xr.open_dataset(directory / "maps.nc") as maps:
+        assert maps.depth.attrs["absolute_error"] == 0.01
+        exact = np.percentile(sent, maps.percentile.values, axis=0, method="inverted_cdf")
+        served = maps.depth.transpose("percentile", "step", "cell").values
+    np.testing.assert_allclose(served, exact, rtol=1e-6, atol=0.01)
+
+
+@pytest.fixture
+def open_folder() -> Iterator[Path]:
+    """Unlike tmp_path, other users can enter it."""
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        yield Path(folder)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the root")
 def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_shell(tmp_path: Path):
     archive = tmp_path / "quorra.tar.gz"
@@ -73,9 +102,10 @@ def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_she
         trial = (ROOT / "examples" / "bundle" / "study.toml").read_text()
         (home / "placed.toml").write_text(trial.replace("[mesh]", '[mesh]\ncrs = "EPSG:27700"'))
         assert (home / "placed.toml").read_text() != trial
+        write_trial_within_a_centimetre(home)
         study = (
             f'. ./quorra-*/activate && quorra run "$QUORRA_BUNDLE/{TRIAL}" --dir trial && '
-            "quorra plan placed.toml"
+            "quorra run centimetre.toml --dir centimetre && quorra plan placed.toml"
         )
         enter = (
             "mount -t proc proc proc && mount --rbind /dev dev && "
@@ -84,13 +114,14 @@ def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_she
         namespaces = "unshare", "--mount", "--pid", "--kill-child"
         run(*namespaces, "sh", "-c", enter, f"cd '/my home' && {study}", cwd=root)
         assert_trial_is_whole(home / "trial")
+        assert_is_within_a_centimetre(home / "centimetre")
 
 
 @pytest.mark.parametrize("through_git", [False, True])
 def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(
-    tmp_path: Path, through_git: bool
+    tmp_path: Path, open_folder: Path, through_git: bool
 ) -> None:
-    venv = tmp_path / "venv"
+    venv = open_folder / "venv"
     run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", venv)
     python = venv / "bin" / "python"
     offline = "--no-index", "--no-build-isolation", "--no-cache-dir"
@@ -111,6 +142,15 @@ def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(
     (tutorial / "study.toml").write_text(study.replace("count = 200", "count = 4"))
     activated = {"PATH": str(venv / "bin"), "HOME": str(tmp_path)}
     run(venv / "bin" / "quorra", "run", "study.toml", "--dir=chute", cwd=tutorial, env=activated)
+
+    (home := open_folder / "home").mkdir()
+    write_trial_within_a_centimetre(home)
+    as_user: dict[str, Any] = {"cwd": home, "env": {"PATH": str(venv / "bin"), "HOME": str(home)}}
+    if os.geteuid() == 0:
+        os.chown(home, USER, USER)
+        as_user |= {"user": USER, "group": USER, "extra_groups": []}
+    run(venv / "bin" / "quorra", "run", "centimetre.toml", "--dir=centimetre", **as_user)
+    assert_is_within_a_centimetre(home / "centimetre")
 
 
 @pytest.mark.timeout(900)
@@ -166,6 +206,9 @@ def test_an_ordinary_user_runs_the_trial_from_a_package_in_a_fresh_environment(
         }
         run("quorra", "run", min(prefix.rglob(TRIAL)), "--dir=trial", **as_user)
         assert_trial_is_whole(home / "trial")
+        write_trial_within_a_centimetre(home)
+        run("quorra", "run", "centimetre.toml", "--dir=centimetre", **as_user)
+        assert_is_within_a_centimetre(home / "centimetre")
         run("python", "-c", "import quorra; assert quorra.__version__", **as_user)
 
         # The readers' packages may be in another Python, which has no Quorra.
