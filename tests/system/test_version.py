@@ -37,3 +37,9 @@ def test_every_part_has_the_version_of_the_header(tmp_path: Path):
         "CITATION.cff": re.findall(r"\nversion: (.+)", (ROOT / "CITATION.cff").read_text())[0],
     }
     assert versions == dict.fromkeys(versions, header)
+
+
+def test_the_changelog_begins_with_the_version_and_the_date_that_are_cited() -> None:
+    cited = dict(re.findall(r"\n([\w-]+): (.+)", (ROOT / "CITATION.cff").read_text()))
+    newest = re.findall(r"\n## (\d.+)", (ROOT / "CHANGELOG.md").read_text())[0]
+    assert newest == f"{cited['version']}, {cited['date-released']}"
