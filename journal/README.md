@@ -5,7 +5,9 @@ One entry for each design decision: the problem, what was tried and measured, an
 two, and then whichever part you mean to change. Entries keep the words of their day, and the glossary
 [translates the older ones](tree-and-words.md#former-names).
 
-[bugs/](bugs/README.md) has a page for each bug.
+An entry that is marked **superseded** tells of a design that has been replaced, wholly or in part. Its first lines say by what.
+
+[bugs/](bugs/README.md) has a page for each bug, grouped by component.
 
 ## The design
 
@@ -13,16 +15,17 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Why not in place](02-why-not-in-place.md): estimators updated at each timestep cannot keep the promises.
 - [The tree and the words](tree-and-words.md): from 28 folders to 11, and from a private language to the usual one.
 - [One of each](one-of-each.md): one way to start a process, one Asio, and one list of timeouts.
+- [Options that are off for a plain reason](plain-options.md): those that only the user can choose, and that were never timed.
 
 ## The estimator
 
 - [The step size](step-size.md): Robbins-Monro gains, and the bracketed estimator that came of tuning them.
 - [Frozen keys](frozen-keys.md): a commit that only appends codes, against an undo log and longer epochs.
-- [A stated error](stated-error.md): choosing the error first, and letting memory give way.
-- [Packed tiles](packed-tiles.md): a stated error in 188 bytes a series.
+- [A stated error](stated-error.md): choosing the error first, and letting memory give way. **Superseded in part.**
+- [Packed tiles](packed-tiles.md): a stated error in 188 bytes a series. **Superseded in part.**
 - [Moments and sensitivity](moments.md): one more byte a value, against four bits within the gap.
 - [Sampling error](sampling-error.md): an interval for the true percentile, and why a study stops only at declared counts.
-- [Kept values](kept-values.md): archives, against copying them into every checkpoint.
+- [Kept values](kept-values.md): archives, against copying them into every checkpoint. **Superseded in part.**
 - [One interface for each field](field-interface.md): how kept values stopped going round the estimator.
 - [A field that is coded at the solver](binned-fields.md): what its records and checkpoints hold, and when its log is counted.
 - [Staging in real bytes](staging-in-bytes.md): slots that shrink to a run's codes, and why they cannot deadlock.
@@ -31,7 +34,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Reading a field whose state is on disk](binned-reads.md): watched maps, a first map's roofline, quick reads, kept codes, and two wrong bounds.
 - [Planning a study with binned fields](planning-binned-fields.md): asking each field for its costs, pilots, the disk's projection, and the report's two errors.
 - [Footprints](footprints.md): why the servers know nothing of `outside`, and how a short footprint is kept from passing for dry ground.
-- [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
+- [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller. **Superseded in part.**
 - [Faster packed tiles](faster-packed-tiles.md): what each change gained, and why three times was missed.
 - [Converting a stored study to packed tiles](converting-to-packed.md): how a stored study's copies convert at one count.
 - [What the plan asks for a stated error](stated-error-plan.md): the least memory, and that for full speed.
@@ -49,29 +52,29 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Late shards](late-shards.md): any rank may keep a late one's values, so that no acknowledgment waits for it.
 - [A slow rank, when runs end quickly](slow-rank.md): how handoffs first made it worse, and what mended most of that.
 - [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
-- [Changing the voters](changing-voters.md): why the leader first asks for a sign of life.
+- [Changing the voters](changing-voters.md): why the leader first asks for a sign of life. **Superseded in part.**
 - [Voters are nominated first](nominating-voters.md): why no takeover waits for a rank that only etcd has heard of.
 - [Voters across hosts](voters-across-hosts.md): why holding a shard no longer gives a vote.
 - [Voting a leader out](voting-out.md): noticing its silence in 2 s, while asking etcd less.
 - [Timers that outlast outages](timers-across-outages.md): finding dead runs while leaders keep failing.
-- [Failover](failover.md): where its seconds went, and why one rank received every lost copy.
+- [Failover](failover.md): where its seconds went, and why one rank received every lost copy. **Superseded in part.**
 - [Shedding and spreading](shedding.md): one rule for a slow rank in place of five, and backups that stay spread.
 - [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
 - [`replicas` in the ledger](replicas-in-the-ledger.md): a figure for each voter set, and what the model and the seeds found.
 - [The definition in the ledger](definition-in-the-ledger.md): proposals, the cache, and what had to stay in the roster.
 - [A crowd never stalls a study](crowds.md): resuming links, and telling a busy leader from one that is cut off.
 - [The links' cipher](link-cipher.md): wide vectors on Debian 12, the site's suites, and why neither standard TLS nor AEGIS.
-- [Links](links.md): what receiving a byte costs, and whom to let in.
+- [Links](links.md): what receiving a byte costs, and whom to let in. **Superseded in part.**
 - [The disk path](disk-path.md): why logs and checkpoints go round the page cache.
 - [Throughput](throughput.md): where the server's CPU time goes, and what bounds its disk.
 - [All but the estimator](data-path.md): copies of records, the buffer pool, and why huge pages did not pay.
 - [Scaling](scaling.md): why eight ranks on one machine are not eight times one.
-- [Beside or in place](beside-or-in-place.md): twice the memory, against a replay when a proposal fails.
-- [Fold or classify](fold-or-classify.md): staging values, against staging 4-bit codes.
+- [Beside or in place](beside-or-in-place.md): twice the memory, against a replay when a proposal fails. **Superseded.**
+- [Fold or classify](fold-or-classify.md): staging values, against staging 4-bit codes. **Superseded in part.**
 - [A ledger with snapshots](ledger-snapshots.md): every head is kept, so no rule of the takeover changed.
 - [What a run costs the leader](cost-of-a-run.md): the key exchange, and how a solver gets its key from a neighbour instead.
 - [Absent hosts, and ranks that are slow to arrive](absent-hosts.md): catching up in place.
-- [Resuming a stopped study](resuming.md): last checkpoints, and an index.
+- [Resuming a stopped study](resuming.md): last checkpoints, and an index. **Superseded in part.**
 - [Checkpoints and scrubbing beside commits](housekeeping.md): removing files held commits up.
 - [Visiting only what changed](lulls.md): where a rank's loop spends its time.
 
@@ -80,7 +83,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Redistribution](redistribution.md): a shuffle inside the run, against sending from every rank.
 - [The client's cost](client-cost.md): what a value costs the solver, for consecutive and scattered cells.
 - [Dry cells](sparse-values.md): leaving repeated values off the wire, at no cost to values that never repeat.
-- [Which runs to stage](staging.md): each solver predicts its own finish, and only then calls the ranks.
+- [Which runs to stage](staging.md): each solver predicts its own finish, and only then calls the ranks. **Superseded in part.**
 - [Fitting the disk](disk-budget.md): each rank chooses the length of its logs from the room that it has.
 - [Errors across ranks](errors-across-ranks.md): how one rank's mistake reaches the others without a hang.
 - [Forked children](forked-children.md): why a fork pauses the library's thread, and closes its sockets.
@@ -110,9 +113,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 
 - [Supervision](supervision.md): who restarts what, and how hosts find each other.
 - [When a drain is over](drain.md): what must have left a machine before it is switched off.
-- [Whose directory it is](directories.md): refusing what others can change, groups, and hosts that come back.
+- [Whose directory it is](directories.md): refusing what others can change, groups, and hosts that come back. **Superseded in part.**
 - [File descriptors](descriptors.md): admitting only the runs whose links all fit.
-- [Copies of a study](copies.md): how a directory knows that it is one, and why nobody follows a leader that is behind.
+- [Copies of a study](copies.md): how a directory knows that it is one, and why nobody follows a leader that is behind. **Superseded in part.**
 - [A guess may refuse, but never act](guesses.md): how a reader wrecked a running study, and the simpler rules for copies, hosts and folders.
 - [Installing without root](installing.md): a library with no dependencies, and programs that carry their own.
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
@@ -120,7 +123,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Acknowledging runs while the shards load](handoffs-in-a-recovery.md).
 - [A study that outlives its launcher's host](launcher-lease.md).
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
-- [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
+- [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results. **Superseded in part.**
 - [Trees that are handed on](handed-on-trees.md): how a counted attempt's tree is emptied, mended and given to a later attempt.
 - [A million short runs through the launcher](short-runs.md): one sync for each run, one thread for all preparing, and etcd's gateway.
 - [Large inputs](large-inputs.md): why a large input is a true copy, and no link.
@@ -183,9 +186,10 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Saturation](saturation.md): why busy ranks were taken for slow ones, and pacing commits to the counting of logs.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
-- [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.
+- [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study. **Superseded in part.**
 - [Lockgate with its stated error](lockgate-with-error.md): two rehearsals, a try that stalled, and the whole study.
 - [Lockgate on three servers](three-servers.md): its pace on three machines, the loss of one, 3 to 24 servers, and ten times the runs.
 - [Where the time goes](where-the-time-goes.md): Lockgate to within a centimetre, at its true pace and as fast as it will go.
 - [Shedding that fed itself](shedding-storm.md): after every rank restarted under a crowd.
 - [The checks before 0.5.0](release-checks.md): fresh seeds, scenarios, sanitizers and scale, with what still fails.
+- [Each release's changes, one by one](changes-by-release.md): the mends that the changelog leaves out.

@@ -1,6 +1,8 @@
 # The next state: beside the old one, or in place
 
-*Both have since lost to [frozen keys](frozen-keys.md). [experiments/folding](../experiments/folding/README.md) says how to build them.*
+> **Superseded.** Both designs lost to [frozen keys](frozen-keys.md).
+
+[experiments/folding](../experiments/folding/README.md) says how to build both designs.
 
 A primary folds a proposal before it knows that it will commit. It can build the next state beside the
 present one, which doubles the memory. Or it can overwrite the state, and when a proposal fails rebuild

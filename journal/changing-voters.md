@@ -1,5 +1,7 @@
 # Changing the voters only after a sign of life
 
+> **Superseded in part.** New voters are now [nominated first](nominating-voters.md).
+
 **The problem.** Two seeds failed at ace7833. In 730021672, with three replicas, a holder was
 cut off and the leader gave its place to a spare that had been destroyed 1.4 s before. A rank counts as quiet only
 after 1.5 s. The holder came back, and five ranks were up, but the `Place` had made the dead spare one of three

@@ -1,6 +1,6 @@
 # Copies of a study
 
-This tells of 0.2.0. Part of it [proved harmful, and was replaced](guesses.md).
+> **Superseded in part.** The way in which 0.2.0 acted on a suspected copy [proved harmful, and was replaced](guesses.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Whose directory it is
 
-This tells of 0.2.0. Its refusals of the folders above a study, and of hosts that come back, [were withdrawn](guesses.md).
+> **Superseded in part.** The refusals of the folders above a study, and of hosts that come back, [were withdrawn](guesses.md).
 
 **The problem.** `quorra up` accepted a directory of mode 777 that belonged to another user. The roster there holds the
 study file, and the study file holds the command that the launcher runs. So that user could run anything as the

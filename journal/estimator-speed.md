@@ -1,6 +1,6 @@
 # The estimator's speed
 
-*This is about 0.2.0. [Frozen keys](frozen-keys.md) have since replaced its inner loop, and kept its moves.*
+> **Superseded in part.** [Frozen keys](frozen-keys.md) replaced the inner loop of 0.2.0, and kept its moves.
 
 `build/bin/quorra-estimator-speed` times one thread over a whole study. Its defaults are what a rank
 sees in `scripts/bench throughput`: 4,000 runs in batches of 120, on slabs of 3,920 cells. **The goal of

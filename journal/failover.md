@@ -1,5 +1,7 @@
 # Where a failover's seconds went
 
+> **Superseded in part.** With [late shards](late-shards.md), no acknowledgment waits for lost copies. [Shedding](shedding.md) and [voting a leader out](voting-out.md) have the later rules for a slow rank and a silent leader.
+
 [At full size](lockgate.md) a rank's failure stopped acknowledgments for 17 to 25 s, and a choked link
 for 56 s. The target is 10 s. Nothing may be acknowledged until every shard has its copies again, so the
 rebuilding itself had to get quicker, or start sooner.

@@ -1,5 +1,7 @@
 # Staging values, or codes
 
+> **Superseded in part.** A field with `absolute_error` is [coded at the solver](binned-fields.md), and its codes are staged. Other fields still stage their values.
+
 A rank stages each run's values, 4 bytes apiece, and folds a batch at commit. It could instead classify
 each timestep against the markers as it arrives, and stage a 4-bit code. Staging is most of a rank's
 memory in `scripts/bench throughput`, and the fold waits for it to be read back, so this looked promising.

@@ -1,5 +1,7 @@
 # Keeping every value of a small field
 
+> **Superseded in part.** Kept values are now stored [as wet values in windows](exact-maps.md), behind [one interface for each field](field-interface.md), and within [a budget](kept-disk.md).
+
 **The problem.** Maps of percentiles cannot answer a question that is thought of afterwards: a conditional map, new weights, or the
 interactions of two inputs. A small field's values can. Lockgate's peak is 0.83% of each run, but that is still 128 GB a copy, so it cannot be
 in memory. It needs the promises of the maps, under all the same faults.

@@ -1,5 +1,7 @@
 # Links: what a byte costs, and whom to let in
 
+> **Superseded in part.** Every link is now encrypted, [in records of its own](crowds.md).
+
 Since 0.4.0 every link is encrypted, [now in records of its own](crowds.md): binding the proofs to an address, as described below,
 [was not enough](bugs/relay-takes-over-authenticated-link.md).
 

@@ -1,5 +1,7 @@
 # What 48 real machines taught us
 
+> **Superseded in part.** [Shedding](shedding.md) replaced these rules for slow ranks, and [Lockgate on three servers](three-servers.md) has later figures.
+
 [The last section](#the-figures-of-010) has the results. This is what went wrong on the way to them.
 
 ## The cure for slow ranks was the disease

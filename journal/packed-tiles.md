@@ -1,10 +1,12 @@
 # A stated error in packed tiles
 
+> **Superseded in part.** [Faster packed tiles](faster-packed-tiles.md) has the later kernels and figures.
+
 **The problem.** With `error = 2`, a series took 482 bytes at the end and 578 at its peak, so Lockgate needed 1.74 TB. The aim was a third of
 the memory at three times the speed, with the same promise.
 
 **Where it stood.** The first [`src/estimator/packed`](../src/estimator/packed) took 187 and 278 bytes. **It was 1.3 to 1.5 times as fast, not three.**
-This page is about that version. [Faster packed tiles](faster-packed-tiles.md) has today's kernels and figures.
+This page is about that version.
 
 ## The design
 

@@ -1,5 +1,7 @@
 # Resuming a stopped study
 
+> **Superseded in part.** A rank now [renews its index while it runs](quick-start.md), and not only at a stop.
+
 **The problem.** After `quorra down`, a study with 0.52 GB of state read 8.7 GB before its first map. Each rank checked every byte of every copy, and each primary then
 read its checkpoint and log again. Shards that moved meanwhile made up the rest. The floor is the state, once.
 

@@ -1,5 +1,7 @@
 # Which runs to stage
 
+> **Superseded in part.** Staging is now granted [in real bytes](staging-in-bytes.md), and not in equal slots.
+
 Until 0.3.0 a rank took half of its host for staging, and filled it with the oldest runs. In the Lockgate study that
 would be up to 24 GB a rank, for values that then lay idle for minutes. Every run also kept a link to every rank for
 its whole life, and each link had a heartbeat each second.

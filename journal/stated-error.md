@@ -1,5 +1,7 @@
 # A stated error
 
+> **Superseded in part.** The promise stands, but [packed tiles](packed-tiles.md) replaced the slots that held a series.
+
 **The problem.** The brief promises that every cell lies within a stated error. With `bracketed` the statement comes afterwards,
 cell by cell. Its worst bound at full size was 25 points, and six in ten intervals of p1 and p99 reached the sample's extreme. After
 200 runs its worst cell was really 17 points off. A lab cannot sign that in advance.

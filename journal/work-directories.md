@@ -1,5 +1,7 @@
 # Each attempt's files are its own
 
+> **Superseded in part.** "One tree" and "Dead ends" are the design in use. The sections from "Large files" to "What a script names is its own" tell of the first design. [Large inputs are now true copies](large-inputs.md), and [trees are handed on](handed-on-trees.md).
+
 ## The problem
 
 The launcher linked whatever the command named, so a run that wrote an input wrote every run's. Two layers of guesses stood against that: a
