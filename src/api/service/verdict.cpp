@@ -15,13 +15,20 @@ protocol::Rows rows_of(const study::ParameterTable& table, uint32_t count) {
   protocol::Rows rows{static_cast<uint32_t>(std::min<size_t>(count, table.rows.size()))};
   if (table.names.empty() || rows.count == 0) return {};
   rows.digest = checksum(encode(table.names));
-  std::vector<std::string> values(table.names.size());
-  Bytes encoded;
+  // Each row as encode() gives a vector of strings. That takes five times as long, and a first
+  // start waits for three of these digests.
+  std::string encoded;
+  const auto put_size = [&](uint32_t size) {
+    encoded.append(reinterpret_cast<const char*>(&size), sizeof size);
+  };
   for (const study::TableRow row : table.rows.first(rows.count)) {
-    std::ranges::copy(row, values.begin());
     encoded.clear();
-    Encoder(encoded).put(values);
-    rows.digest = checksum(encoded, rows.digest);
+    put_size(row.size());
+    for (const std::string_view value : row) {
+      put_size(value.size());
+      encoded += value;
+    }
+    rows.digest = checksum(bytes_of(encoded), rows.digest);
   }
   return rows;
 }

@@ -5,12 +5,18 @@
 
 namespace quorra::study {
 
-std::string checksummed(const auto&... members) {
+// If they take no more than `room` bytes, they are copied only once.
+Bytes checksummed_within(size_t room, const auto&... members) {
   Bytes bytes;
-  bytes.reserve(64);  // GCC 12 otherwise warns of an impossible overflow
+  bytes.reserve(room);
   (Encoder(bytes).put(members), ...);
   Encoder(bytes).put(checksum(bytes));
-  return std::string(text_of(bytes));
+  return bytes;
+}
+
+std::string checksummed(const auto&... members) {
+  constexpr size_t kRoom = 64;  // with none, GCC 12 warns of an impossible overflow
+  return std::string(text_of(checksummed_within(kRoom, members...)));
 }
 
 inline std::optional<Decoder> if_sound(const std::optional<std::string>& contents) {

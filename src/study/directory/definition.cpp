@@ -44,32 +44,54 @@ std::optional<Record<Cache>> decode_cache(const std::optional<std::string>& cont
   return record;
 }
 
-// A start reads the cache dozens of times. So a large one is remembered by the seal of its spare,
-// which is a checksum of all that it holds, and is believed first.
+// A start reads the cache dozens of times. So the last large one that was read or written is
+// remembered by the seal of its spare, which is a checksum of all that it holds, and is believed
+// first.
+class LastCache {
+ public:
+  std::optional<Record<Cache>> if_it_is_in(const fs::path& study_path) {
+    const std::scoped_lock lock(mutex_);
+    const bool is_it = record_ && seal_ == seal_on_spare(study_path, Entry::kDefinition);
+    return is_it ? record_ : std::nullopt;
+  }
+
+  // Returns the record, which then shares its table with the last if they have the same.
+  Record<Cache> remember(Record<Cache> record, std::string_view contents) {
+    if (contents.size() < kSmallest) return record;
+    const std::scoped_lock lock(mutex_);
+    TableText& table = record.contents.definition.table;
+    if (record_ && record_->contents.definition.table == table)
+      table = record_->contents.definition.table;
+    seal_ = seal_of(name_of(Entry::kDefinition), contents);
+    return record_.emplace(std::move(record));
+  }
+
+ private:
+  static constexpr size_t kSmallest = 1 << 20;
+  std::mutex mutex_;
+  std::string seal_;
+  std::optional<Record<Cache>> record_;
+};
+
+LastCache& last_cache() {
+  static LastCache last;
+  return last;
+}
+
 std::optional<Record<Cache>> cache_in(const fs::path& study_path) {
-  constexpr size_t kSmallestRemembered = 1 << 20;
-  static std::mutex mutex;
-  static std::string seal;
-  static std::optional<Record<Cache>> remembered;
-  if (const std::scoped_lock lock(mutex);
-      remembered && seal == seal_on_spare(study_path, Entry::kDefinition))
-    return remembered;
+  if (auto record = last_cache().if_it_is_in(study_path)) return record;
   const std::optional<std::string> contents = read_with_spare(study_path, Entry::kDefinition);
   std::optional<Record<Cache>> record = decode_cache(contents);
-  if (record && contents->size() >= kSmallestRemembered) {
-    const std::scoped_lock lock(mutex);
-    if (remembered && remembered->contents.definition.table == record->contents.definition.table)
-      record->contents.definition.table = remembered->contents.definition.table;
-    seal = seal_of(name_of(Entry::kDefinition), *contents);
-    remembered = record;
-  }
-  return record;
+  if (!record) return std::nullopt;
+  return last_cache().remember(std::move(*record), *contents);
 }
 
 void write(const fs::path& study_path, const Cache& cache, Copies copies) {
   const auto& [study, table, meshes, times] = cache.definition;
-  store_with_spare(study_path, Entry::kDefinition,
-                   checksummed(study, table, times, copies, meshes, cache.mark));
+  const size_t room = table.view().size() + table.view().size() / 8 + study.size();
+  const Bytes contents = checksummed_within(room, study, table, times, copies, meshes, cache.mark);
+  store_with_spare(study_path, Entry::kDefinition, text_of(contents));
+  last_cache().remember({cache, copies}, text_of(contents));
 }
 
 std::optional<Record<Proposal>> proposal_in(const fs::path& study_path) {
@@ -91,10 +113,9 @@ bool renew_copy(const fs::path& file, bool was_ours, std::string_view old_text,
   if (std::error_code error;
       fs::symlink_status(reach(file), error).type() != fs::file_type::not_found) {
     if (!was_ours) return false;
-    const std::optional<std::string> present = try_read_file(file);
     // Another process may have renewed it. But if it has an edit already, the user made that here.
-    if (present != old_text) return present == text && !is_an_edit;
-    if (present == text) return true;
+    if (!has_contents(file, old_text)) return !is_an_edit && has_contents(file, text);
+    if (old_text == text) return true;
   }
   replace_file(file, text, mode_within(file.parent_path()));
   return true;

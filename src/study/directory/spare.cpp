@@ -1,10 +1,14 @@
 #include "study/directory/spare.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <array>
 #include <fstream>
 
 #include "platform/base/bytes.h"
+#include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 
@@ -70,9 +74,26 @@ int mode_within(const fs::path& study_path) {
   return mode_of(study_path, Entry::kSecret) == 0600 ? 0600 : 0644;
 }
 
+bool has_contents(const fs::path& file, std::string_view contents) {
+  bool is_same = false;
+  look([&] {
+    const Descriptor input(open_file(file.c_str(), O_RDONLY));
+    std::array<char, 16384> block;
+    for (std::string_view rest = contents; input;) {
+      const ssize_t size = TEMP_FAILURE_RETRY(::read(input.get(), block.data(), block.size()));
+      if (size < 0) break;
+      is_same = size == 0 && rest.empty();
+      if (size == 0 || !rest.starts_with(std::string_view(block.data(), size))) return true;
+      rest.remove_prefix(size);
+    }
+    return false;
+  });
+  return is_same;
+}
+
 void store_with_spare(const fs::path& study_path, Entry entry, std::string_view text) {
   const auto store = [&](const fs::path& file, std::string_view contents) {
-    if (try_read_file(file) != contents) replace_file(file, contents, mode_of(study_path, entry));
+    if (!has_contents(file, contents)) replace_file(file, contents, mode_of(study_path, entry));
   };
   store(spare_of(study_path, entry), sealed(name_of(entry), text));
   store(study_path / entry, text);
@@ -87,7 +108,7 @@ std::optional<std::string> read_with_spare(const fs::path& study_path, Entry ent
 
 bool mend_from_spare(const fs::path& study_path, Entry entry) {
   const auto text = text_in(entry, read_file(spare_of(study_path, entry)));
-  if (!text || try_read_file(study_path / entry) == text) return false;
+  if (!text || has_contents(study_path / entry, *text)) return false;
   replace_file(study_path / entry, *text, mode_of(study_path, entry));
   return true;
 }

@@ -22,6 +22,9 @@ std::filesystem::path spare_of(const std::filesystem::path& study_path, Entry en
 // For a file in the study's directory, which may be open to all: private if the secret is.
 int mode_within(const std::filesystem::path& study_path);
 
+// False too if the file cannot be read. It takes no memory for a large one.
+bool has_contents(const std::filesystem::path& file, std::string_view contents);
+
 // Writes whichever of the two differs.
 void store_with_spare(const std::filesystem::path& study_path, Entry entry, std::string_view text);
 

@@ -48,8 +48,24 @@ void take_field(std::string_view& text, char separator, std::string_view source,
   field += bare;
 }
 
+// As 0.25 or -12.5, which most of a large table's values are. This takes less time than to parse
+// it.
+bool is_short_decimal(std::string_view text) {
+  constexpr size_t kLongest = 32;  // so it is within a double's range
+  text.remove_prefix(text.starts_with('-'));
+  size_t point = 0, others = 0;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] >= '0' && text[at] <= '9') continue;
+    point = at;
+    ++others;
+  }
+  return others == 1 && text[point] == '.' && point > 0 && (point == 1 || text[0] != '0') &&
+         text.size() <= kLongest;
+}
+
 // Whether a double keeps all that the text says. It drops leading zeros, and a seed's last digits.
 bool is_real(std::string_view text) {
+  if (is_short_decimal(text)) return true;
   const std::optional<double> number = parse_number(text);
   if (!number || text.ends_with(')')) return false;  // as in nan(1)
   text.remove_prefix(text.starts_with('+'));

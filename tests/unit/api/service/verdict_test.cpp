@@ -29,6 +29,14 @@ TEST(Verdict, AStartWritesToTheLedgerOnlyIfItsFileAsksForSomethingNew) {
     EXPECT_FALSE(has(digest, {other, 0, {2}}));
 }
 
+TEST(Verdict, TheDigestOfRowsIsTheOneThatStoredLedgersHave) {
+  using Row = std::vector<std::string>;
+  uint64_t digest = 0;
+  for (const Row& row : {Row{"q", "soil"}, Row{"1.5", "clay"}, Row{"20", ""}})
+    digest = checksum(encode(row), digest);
+  EXPECT_EQ(rows_of(study::parse_csv("q,soil\n1.5,clay\n20,\n3,sand", "t.csv"), 2).digest, digest);
+}
+
 TEST(Verdict, AFirstDefinitionMustBeginWithTheLedgersRows) {
   const protocol::Rows rows = rows_of(study::parse_csv("q\n1\n2\n3", "t.csv"), 2);
   EXPECT_NO_THROW(check_rows(study::parse_csv("q\n1\n2\n30", "t.csv"), rows));

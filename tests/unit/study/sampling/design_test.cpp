@@ -183,6 +183,17 @@ TEST(Table, AnEmptyValueInQuotesIsARowAndABlankLineIsNot) {
               ElementsAre(ElementsAre("1"), ElementsAre(""), ElementsAre("3")));
 }
 
+TEST(Table, AColumnIsRealOnlyIfADoubleKeepsAllThatItSays) {
+  const auto type_with = [](const std::string& value) {
+    return parse_csv("q\n1e3\n" + value, "t.csv").type_of(0);
+  };
+  for (const char* real : {"0.25", "-0.25", "120.5", "5.", ".5", "+1.5", "7", "1.5e3"})
+    EXPECT_EQ(type_with(real), ColumnType::kReal) << real;
+  for (const char* text : {"00.5", "-01.5", "1.2.3", "1-5", "--1.5", "1.5m", ".", "-.", "-"})
+    EXPECT_EQ(type_with(text), ColumnType::kText) << text;
+  EXPECT_EQ(type_with(std::string(400, '9') + ".5"), ColumnType::kText);
+}
+
 TEST(Table, MistakesAreNamed) {
   const auto refused = [](std::string_view text, const char* message) {
     const auto draw = [text] { draw_parameters({.given = parse_csv(text, "t.csv")}, 2, 2); };
