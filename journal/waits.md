@@ -55,9 +55,28 @@ at four for each item: the file, its folder, and both again for the spare. On a 
 The run also takes about 3 CPU-seconds and 300,000 system calls, with no single cause: 14% is OpenSSL, and no function has over 2% apart from the scheduler. Searches of `/proc` made about a quarter of the calls, since every process on that machine was one user's.
 A stopping supervisor now searches once, and not once for each role. That was not timed by itself.
 
+## Questions about many steps
+
+`export --where` and `--at` asked for one shard at one step in each request: 32,000 requests for a kept field of 2,000 cells and 2,000 steps. A block now has as many steps as give it 32,768 series, or 16 MB.
+
+**That was only half of the cause.** With that change alone, `--where` still took 18 s, and a third of its CPU time was HDF5's checksum. A shard has a sixteenth of one of the file's chunks,
+so each chunk was read, checked and written sixteen times. Narrow shards now share a block, if the field has several steps. A field with one step keeps a block for each shard, or a small mesh would use one thread.
+
+| Seconds, for 40 runs | Before | After |
+|---|---|---|
+| `--where`, 2,000 cells and 2,000 steps | 40.6, 42.1, 41.9 | 2.4, 2.3, 2.7 |
+| `--at`, likewise | 24.7, 16.5, 19.6 | 2.2, 2.4, 2.8 |
+| `--where`, 1,000 cells and 10 steps | 0.30, 0.22, 0.21 | 0.14, 0.14, 0.14 |
+| `--at`, likewise | 0.82, 0.77, 0.55 | 0.52, 0.48, 0.40 |
+| `--where`, a million cells and 5 steps | 2.8, 2.4, 2.3 | 2.5, 2.4, 2.4 |
+| `--at`, likewise | 0.73, 0.61, 0.56 | 0.61, 0.54, 0.66 |
+
+The two builds took turns on four cores, at a load of 30 to 41. In the first two rows they read the same running study, and their files had the same values.
+A total is summed block by block, so its last bits may differ from those of earlier builds.
+
 ## What is left
 
-- **Questions about a field of 2,000 steps are the furthest from their floors.** `KeptRuns::scan` asks for one step at a time, which we take to be the cause, but did not profile.
+- `export --at` reads every cell between points that lie close together, at every step. That is the whole of the long field, for 50 points.
 - An export without `--step` judges every cell of every field, even for one map or a small window. That is why those are 10 to 20 times their floors.
 - Whatever starts and stops the servers takes over a second: `import` with nothing new, `run` of a finished study, and the first opening of a stopped one.
   Such an import also writes `maps.nc` again, which made it 8 s for a million cells, in one trial.

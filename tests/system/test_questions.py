@@ -314,6 +314,39 @@ def test_dry_ground_and_footprints_count_as_in_the_studys_own_expressions(
     assert_allclose(answer.f_values, own.level_values.where(own.level_values > 0, 0).sum("cell"))
 
 
+@pytest.mark.parametrize("error", [None, ERROR])
+def test_steps_that_are_read_together_each_get_their_own_answer(
+    make_cluster: MakeCluster, error: float | None
+) -> None:
+    runs, steps, columns = 5, 101, 1500  # several blocks of steps, of which the last is short
+    kept = {"keep_values": True} | ({"absolute_error": error} if error else {})
+    study = {
+        "cells": 2 * columns,
+        "steps": steps,
+        "mesh": {"shape": [columns, 2]},
+        "fields": {"depth": kept, "peak": {"derive": "peak", "from": "depth", "keep_values": True}},
+        "runs": {"count": runs},
+    }
+    depth = np.random.default_rng(1).uniform(1, 9, (runs, steps, 2 * columns)).astype("f4")
+    cluster = make_cluster(study).up()
+    send_runs(cluster, depth)
+    slack = 1e-5 + (error or 0)
+
+    below = depth.max(axis=1, keepdims=True) - depth  # of fields with one step and with many
+    asked: Any = {"expressions": {"below": "peak - depth"}, "totals": {"volume": "depth"}}
+    maps = quorra.ask(cluster.dir, where="run < 3", each_run=True, **asked)
+    assert_allclose(maps.below_max, below[:3].max(axis=0), atol=slack)
+    assert_allclose(maps.below_values, below[:3], atol=slack)
+    assert_allclose(
+        maps.volume_values, depth[:3].sum(axis=2, dtype=float), atol=slack * 2 * columns
+    )
+
+    cells = [0, 700, 1499]
+    gauges = {str(cell): (cell + 0.5, 0.5) for cell in cells}
+    points = quorra.ask(cluster.dir, gauges=gauges, fields="depth")
+    assert_allclose(points.depth_max, depth[:, :, cells].max(axis=0), atol=slack)
+
+
 def test_the_plan_recommends_keeping_the_fields_that_are_cheap(make_cluster: MakeCluster) -> None:
     def advice(cells: int, steps: int, **keys: Any) -> str:
         fields = {"depth": {}, "peak": {"derive": "peak", "from": "depth", **keys}}

@@ -9,12 +9,20 @@ namespace {
 
 // Features are taken in several passes, if every run's value at each would need more.
 constexpr size_t kTallyBytes = 256 << 20;
+// Several steps are taken in one pass, as long as their tallies need no more than this.
+constexpr size_t kBytesOfStepsTallied = kTallyBytes / 8;
+constexpr size_t kBytesBesideRow = 160;  // that a tally needs for each feature, about
 constexpr size_t kFeaturesInTask = 2048;
 
 std::vector<study::Piece> whole_cells(const KeptBlock& block) {
   std::vector<study::Piece> pieces;
   for (size_t i = 0; i < block.cells; ++i) pieces.push_back({block.first_cell + i});
   return pieces;
+}
+
+// Those of the kept fields that the file has.
+StepRange steps_of(const SummaryPlan& plan) {
+  return {uint32_t(plan.contents.steps_skipped(plan.field)), plan.field.steps};
 }
 
 // So that each pass reads few cells.
@@ -134,10 +142,13 @@ RunFigures Answer::total_of_each_run(const AskedField& asked, const std::string&
   Tally::Room room;
   RunFigures figures;
   const std::vector<KeptRuns::Run>& runs = runs_.value().with_values();
-  const Tally sum = add_up(asked, 0, [](auto, const Tally&) {});
-  sum.series_of(0, room).value_or(Series()).for_each(
-      runs.size(), NAN,
-      [&](size_t run, const RunFigure& figure) { figures[runs[run].id] = figure; });
+  const auto take_sum = [&](uint32_t, const Tally& sum) {
+    sum.series_of(0, room).value_or(Series()).for_each(
+        runs.size(), NAN,
+        [&](size_t run, const RunFigure& figure) { figures[runs[run].id] = figure; });
+  };
+  add_up(
+      asked, {}, [](uint32_t, auto, const Tally&) {}, take_sum);
   return figures;
 }
 
@@ -210,68 +221,88 @@ void Answer::describe(Contents& contents) const {
                                                options_.file.extension() == ".nc");
 }
 
-Tally Answer::add_up(const AskedField& asked, uint32_t step, const TakeTally& take) {
+std::vector<Tally> Answer::tallies_of(const AskedField& asked, StepRange steps,
+                                      std::optional<std::span<const study::Piece>> pieces) {
   KeptRuns& runs = runs_.value();
-  const size_t count = runs.with_values().size();
   const SeriesMaker maker(asked, layout(), runs, parameters_);
-  const std::optional<double> mark = study::Absence(layout(), asked.field).mark;
   const Tally::Rule rule = asked.kind != AskedField::Kind::kWorstOfFeature ? Tally::Rule::kSum
                            : asked.field.low_is_worse                      ? Tally::Rule::kLowest
                                                                            : Tally::Rule::kHighest;
-  const auto tally_of = [&](std::optional<std::span<const study::Piece>> pieces) {
-    Tally all(rule, count, asked.is_rounded(), mark);
-    std::optional<std::vector<uint64_t>> cells;
-    if (pieces)
-      std::ranges::transform(*pieces, std::back_inserter(cells.emplace()), &study::Piece::cell);
-    runs.scan(asked.kept, step, cells, [&](const KeptBlock& block) -> Finish {
-      const auto own = std::make_shared<Tally>(rule, count, asked.is_rounded(), mark);
-      const auto add = [&](const study::Piece& piece, const Series& series) {
-        own->add(piece.feature, series, piece.share);
-      };
-      const auto from = [&](uint64_t cell) {
-        return std::ranges::lower_bound(pieces.value(), cell, {}, &study::Piece::cell);
-      };
-      if (pieces) {
-        maker.make(block, {from(block.first_cell), from(block.first_cell + block.cells)}, add);
-      } else {
-        maker.make(block, whole_cells(block), add);
-      }
-      return [&all, own] { all.add(std::move(*own)); };
-    });
-    return all;
-  };
-  if (asked.kind == AskedField::Kind::kTotal) {
-    Tally total = tally_of(std::nullopt);
-    take(std::array{0u}, total);
-    return total;
-  }
-  const Features& features = asked_.features.value();
-  std::vector<uint32_t> order(features.names.size()), pass_of(order.size());
+  const Tally empty(rule, runs.with_values().size(), asked.is_rounded(),
+                    study::Absence(layout(), asked.field).mark);
+  std::vector<Tally> all(steps.count, empty);
+  std::optional<std::vector<uint64_t>> cells;
+  if (pieces)
+    std::ranges::transform(*pieces, std::back_inserter(cells.emplace()), &study::Piece::cell);
+  runs.scan(asked.kept, steps, cells, [&](const KeptBlock& block) -> Finish {
+    const auto from = [&](uint64_t cell) {
+      return std::ranges::lower_bound(pieces.value(), cell, {}, &study::Piece::cell);
+    };
+    const std::vector<study::Piece> in_block =
+        pieces ? std::vector(from(block.first_cell), from(block.first_cell + block.cells))
+               : whole_cells(block);
+    const auto own = std::make_shared<std::vector<Tally>>(block.steps.count, empty);
+    for (uint32_t step = 0; step < block.steps.count; ++step) {
+      maker.make(block, step, in_block, [&](const study::Piece& piece, const Series& series) {
+        (*own)[step].add(piece.feature, series, piece.share);
+      });
+    }
+    return [&all, own, first = block.steps.first - steps.first] {
+      for (size_t i = 0; i < own->size(); ++i) all[first + i].add(std::move((*own)[i]));
+    };
+  });
+  return all;
+}
+
+void Answer::add_up(const AskedField& asked, StepRange steps, const TakeTally& take,
+                    const TakeSum& take_sum) {
+  const size_t count = runs_.value().with_values().size();
+  const size_t row_bytes = count * (asked.is_rounded() ? 3 : 1) * sizeof(double);
+  const size_t at_once = kTallyBytes / row_bytes + 1;
+  const bool is_total = asked.kind == AskedField::Kind::kTotal;
+  std::vector<uint32_t> order(is_total ? 1 : asked_.features.value().names.size());
   std::iota(order.begin(), order.end(), 0);
-  if (!options_.each_run) sort_by_first_cell(order, features.pieces);
-  const size_t at_once = kTallyBytes / (count * (asked.is_rounded() ? 3 : 1) * sizeof(double)) + 1;
-  std::vector<std::vector<study::Piece>> passes((order.size() + at_once - 1) / at_once);
-  for (size_t i = 0; i < order.size(); ++i) pass_of[order[i]] = i / at_once;
-  for (const study::Piece& piece : features.pieces) passes[pass_of[piece.feature]].push_back(piece);
-  Tally sum(Tally::Rule::kSum, count, asked.is_rounded(), mark);
+  std::vector<std::optional<std::vector<study::Piece>>> passes(1);
+  if (!is_total) {
+    const std::vector<study::Piece>& pieces = asked_.features.value().pieces;
+    if (!options_.each_run) sort_by_first_cell(order, pieces);
+    passes.assign((order.size() + at_once - 1) / at_once, std::vector<study::Piece>());
+    std::vector<uint32_t> pass_of(order.size());
+    for (size_t i = 0; i < order.size(); ++i) pass_of[order[i]] = i / at_once;
+    for (const study::Piece& piece : pieces)
+      passes[pass_of[piece.feature]].value().push_back(piece);
+  }
+  // With several passes, this is one step.
+  const auto together = uint32_t(std::max<size_t>(
+      kBytesOfStepsTallied / (row_bytes + kBytesBesideRow) / std::max<size_t>(order.size(), 1), 1));
+  const Tally empty(Tally::Rule::kSum, count, asked.is_rounded(),
+                    study::Absence(layout(), asked.field).mark);
   Tally::Room room;
   const double start = done_, whole = part_;
-  part_ /= double(passes.size());
-  for (size_t pass = 0; pass < passes.size(); ++pass, done_ += part_) {
-    const Tally tally = tally_of(passes[pass]);
-    const auto some =
-        std::span(order).subspan(pass * at_once, std::min(at_once, order.size() - pass * at_once));
-    take(some, tally);
-    for (size_t i = 0; !asked.sum.empty() && i < some.size(); ++i) {
-      if (const auto series = tally.series_of(some[i], room)) sum.add(0, *series);
+  for (uint32_t before = 0; before < steps.count; before += together) {
+    const StepRange some_steps{steps.first + before, std::min(together, steps.count - before)};
+    part_ = whole * some_steps.count / steps.count / double(passes.size());
+    std::vector<Tally> sums(some_steps.count, empty);
+    for (size_t pass = 0; pass < passes.size(); ++pass, done_ += part_) {
+      const std::vector<Tally> tallies = tallies_of(asked, some_steps, passes[pass]);
+      const auto some = std::span(order).subspan(pass * at_once,
+                                                 std::min(at_once, order.size() - pass * at_once));
+      for (uint32_t step = 0; step < some_steps.count; ++step) {
+        take(before + step, some, tallies[step]);
+        for (size_t i = 0; !is_total && !asked.sum.empty() && i < some.size(); ++i) {
+          if (const auto series = tallies[step].series_of(some[i], room))
+            sums[step].add(0, *series);
+        }
+        if (pass + 1 == passes.size())
+          take_sum(before + step, is_total ? tallies[step] : sums[step]);
+      }
     }
   }
   done_ = start, part_ = whole;
-  return sum;
 }
 
-void Answer::write_map(const AskedField& asked, const SummaryPlan& plan, size_t step,
-                       MapFile& file) {
+void Answer::write_map(const AskedField& asked, const SummaryPlan& plan, MapFile& file) {
+  const StepRange steps = steps_of(plan);
   const SeriesMaker maker(asked, layout(), runs_.value(), parameters_);
   std::optional<std::vector<uint64_t>> cells;
   if (const std::optional<Window>& window = plan.contents.windows[plan.field.place]) {
@@ -286,26 +317,30 @@ void Answer::write_map(const AskedField& asked, const SummaryPlan& plan, size_t 
     std::vector<study::Piece> pieces(place_in_file(block.first_cell + block.cells) - first);
     for (uint32_t i = 0; i < pieces.size(); ++i)
       pieces[i] = {cells ? (*cells)[first + i] : first + i, i};
-    const auto sheet = std::make_shared<Sheet>(plan, pieces.size(), plan.field.keep_values);
+    const auto sheet =
+        std::make_shared<Sheet>(plan, block.steps.count * pieces.size(), plan.field.keep_values);
     const Sheet::Pen pen = sheet->pen();
-    maker.make(block, pieces, [&](const study::Piece& piece, const Series& series) {
-      pen(piece.feature, series);
-    });
-    return [&file, sheet, step, first] { sheet->write(file, step, first); };
+    for (uint32_t step = 0; step < block.steps.count; ++step) {
+      maker.make(block, step, pieces, [&](const study::Piece& piece, const Series& series) {
+        pen(step * pieces.size() + piece.feature, series);
+      });
+    }
+    const StepRange in_file{block.steps.first - steps.first, block.steps.count};
+    return [&file, sheet, in_file, first] { sheet->write(file, in_file, first); };
   };
-  runs_->scan(asked.kept, plan.contents.steps_skipped(plan.field) + step, cells, work);
+  runs_->scan(asked.kept, steps, cells, work);
 }
 
 // Each run's values are written pass by pass, and the features are then in the file's order.
 void Answer::write_tallies(const AskedField& asked, const SummaryPlan* plan,
-                           const SummaryPlan* of_sum, size_t step, MapFile& file) {
+                           const SummaryPlan* of_sum, MapFile& file) {
   std::optional<Sheet> sheet;
   const bool by_pass = plan && plan->field.keep_values;
-  if (plan && !by_pass) sheet.emplace(*plan, study().place_of(plan->field).cells, false);
-  const auto take = [&](std::span<const uint32_t> features, const Tally& tally) {
+  const auto take = [&](uint32_t step, std::span<const uint32_t> features, const Tally& tally) {
     if (!plan) return;
     const size_t first = by_pass ? features.front() : 0;
     if (by_pass) sheet.emplace(*plan, features.size(), true);
+    if (!sheet) sheet.emplace(*plan, study().place_of(plan->field).cells, false);
     work_in_order(features.size() / kFeaturesInTask + 1, [&](size_t task, size_t) {
       const Sheet::Pen pen = sheet.value().pen();
       Tally::Room room;
@@ -315,23 +350,24 @@ void Answer::write_tallies(const AskedField& asked, const SummaryPlan* plan,
       }
       return Finish();
     });
-    if (by_pass) sheet->write(file, step, first);
+    if (by_pass) sheet->write(file, {step}, first);
   };
-  const SummaryPlan& either = plan ? *plan : *of_sum;
-  const Tally sum = add_up(asked, either.contents.steps_skipped(either.field) + step, take);
-  if (sheet && !by_pass) sheet->write(file, step, 0);
-  if (!of_sum) return;
-  sheet.emplace(*of_sum, 1, of_sum->field.keep_values);
-  Tally::Room room;
-  if (const auto series = sum.series_of(0, room)) sheet->pen()(0, *series);
-  sheet->write(file, step, 0);
+  const auto end_step = [&](uint32_t step, const Tally& sum) {
+    if (sheet && !by_pass) sheet->write(file, {step}, 0);
+    sheet.reset();
+    if (!of_sum) return;
+    Sheet one(*of_sum, 1, of_sum->field.keep_values);
+    Tally::Room room;
+    if (const auto series = sum.series_of(0, room)) one.pen()(0, *series);
+    one.write(file, {step}, 0);
+  };
+  add_up(asked, steps_of(plan ? *plan : *of_sum), take, end_step);
 }
 
 void Answer::write(const Contents& contents, MapFile& file) {
   size_t scans = 0;
   for (const study::FieldSpec& field : contents.fields)
     scans += field.name == asked_.find(field.name)->sum ? 0 : field.steps;
-  part_ = 1.0 / double(std::max<size_t>(scans, 1));
   for (const AskedField& asked : asked_.fields) {
     const auto plan_of = [&](const std::string& name) -> std::unique_ptr<SummaryPlan> {
       const auto field = std::ranges::find(contents.fields, name, &study::Field::name);
@@ -343,14 +379,14 @@ void Answer::write(const Contents& contents, MapFile& file) {
       return plan;
     };
     const auto plan = plan_of(asked.field.name), of_sum = plan_of(asked.sum);
-    const size_t steps = plan ? plan->field.steps : of_sum ? of_sum->field.steps : 0;
-    for (size_t step = 0; step < steps; ++step, done_ += part_) {
-      if (asked.kind == AskedField::Kind::kMap) {
-        write_map(asked, *plan, step, file);
-      } else {
-        write_tallies(asked, plan.get(), of_sum.get(), step, file);
-      }
+    if (!plan && !of_sum) continue;
+    part_ = double((plan ? plan : of_sum)->field.steps) / double(std::max<size_t>(scans, 1));
+    if (asked.kind == AskedField::Kind::kMap) {
+      write_map(asked, *plan, file);
+    } else {
+      write_tallies(asked, plan.get(), of_sum.get(), file);
     }
+    done_ += part_;
   }
 }
 

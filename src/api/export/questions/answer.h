@@ -26,18 +26,24 @@ class Answer {
   void write(const Contents& contents, MapFile& file);
 
  private:
-  // Gets the features of each pass, or one feature 0 for a total.
-  using TakeTally = std::function<void(std::span<const uint32_t> features, const Tally&)>;
+  // Gets the features of each pass, or one feature 0 for a total, step after step.
+  using TakeTally =
+      std::function<void(uint32_t step, std::span<const uint32_t> features, const Tally&)>;
+  using TakeSum = std::function<void(uint32_t step, const Tally&)>;  // as feature 0
 
   void apply_condition(Contents& contents, study::Weights& weights);
   RunFigures total_of_each_run(const AskedField& asked, const std::string& name);
   void find_nearest(Contents& contents);
   void describe(Contents& contents) const;
-  // Returns the sum over the features, as feature 0.
-  Tally add_up(const AskedField& asked, uint32_t step, const TakeTally& take);
-  void write_map(const AskedField& asked, const SummaryPlan& plan, size_t step, MapFile& file);
+  // Gives `take` the tallies of each step, and then `take_sum` their sum over the features.
+  void add_up(const AskedField& asked, StepRange steps, const TakeTally& take,
+              const TakeSum& take_sum);
+  // One for each step. Without `pieces`, every cell is part of feature 0.
+  std::vector<Tally> tallies_of(const AskedField& asked, StepRange steps,
+                                std::optional<std::span<const study::Piece>> pieces);
+  void write_map(const AskedField& asked, const SummaryPlan& plan, MapFile& file);
   void write_tallies(const AskedField& asked, const SummaryPlan* plan, const SummaryPlan* of_sum,
-                     size_t step, MapFile& file);
+                     MapFile& file);
 
   const study::StudyDirectory& directory_;
   const study::Study& real_;

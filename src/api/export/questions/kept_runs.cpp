@@ -7,6 +7,7 @@
 #include "api/client/decoding.h"
 #include "api/export/hdf5.h"
 #include "study/kept_windows.h"
+#include "study/read_grain.h"
 
 namespace quorra::api {
 namespace {
@@ -15,17 +16,24 @@ namespace {
 constexpr size_t kScanThreads = 8;
 constexpr size_t kScanBlockBytes = 16 << 20;
 constexpr size_t kBytesWorthARequest = 1 << 20;
+// Steps share a block only up to so many series, since a series' maps may outweigh a few runs.
+constexpr size_t kMostSeriesOfSteps = 1 << 15;
 
 struct CellRange {
   uint64_t first, end;
 };
 
 // A rank reads whole windows, so blocks end where those do. `cell_bytes` is for all the runs.
-std::vector<CellRange> plan_scan(const study::Place& place, size_t cell_bytes,
+// Narrow shards share a block if there are steps to keep the threads busy. Otherwise each shard
+// would read and write the same chunks of the file again.
+std::vector<CellRange> plan_scan(const study::Place& place, size_t cell_bytes, bool has_steps,
                                  std::optional<std::span<const uint64_t>> cells) {
   size_t most = std::max<size_t>(kScanBlockBytes / cell_bytes, 1);
   most = most > study::kWindowSeries ? most - most % study::kWindowSeries : std::bit_floor(most);
+  const uint64_t joined =
+      has_steps ? std::min(most, kMostSeriesOfSteps) / place.shard_cells * place.shard_cells : 0;
   const auto limit_after = [&](uint64_t cell) {
+    if (joined > 0) return std::min((cell / joined + 1) * joined, place.cells);
     const ShardId shard = place.shard_of(cell);
     const uint64_t start = place.first_cell(shard);
     return std::min(start + ((cell - start) / most + 1) * most, place.first_cell(shard + 1));
@@ -40,6 +48,16 @@ std::vector<CellRange> plan_scan(const study::Place& place, size_t cell_bytes,
     ranges.back().end = cell + 1;
   }
   return ranges;
+}
+
+// A request costs milliseconds however little it asks for, so narrow blocks have many steps.
+uint32_t steps_in_block(const study::Field& field, std::span<const CellRange> ranges,
+                        size_t cell_bytes) {
+  size_t widest = 1;
+  for (const auto [first, end] : ranges) widest = std::max(widest, end - first);
+  const size_t fitting = std::min(kScanBlockBytes / cell_bytes, kMostSeriesOfSteps) / widest;
+  const size_t together = study::read_grain(field).steps;
+  return std::max<size_t>(fitting > together ? fitting - fitting % together : fitting, 1);
 }
 
 template <class Real>
@@ -106,32 +124,39 @@ void KeptRuns::choose(const std::function<bool(RunId)>& is_chosen) {
   }
 }
 
-void KeptRuns::scan(const std::vector<study::FieldSpec>& fields, uint32_t step,
+void KeptRuns::scan(const std::vector<study::FieldSpec>& fields, StepRange steps,
                     std::optional<std::span<const uint64_t>> cells,
                     const std::function<Finish(const KeptBlock&)>& work) {
   QUORRA_CHECK(!fields.empty() && !manifest_.empty());
+  const bool has_steps = std::ranges::max(fields, {}, &study::FieldSpec::steps).steps > 1;
   size_t cell_bytes = 0;
   for (const study::FieldSpec& field : fields)
     cell_bytes += manifest_.size() * value_bytes(field.precision);
   const std::vector<CellRange> ranges =
-      plan_scan(directory_.layout().places[fields.front().place], cell_bytes, cells);
+      plan_scan(directory_.layout().places[fields.front().place], cell_bytes, has_steps, cells);
   const Json run_ids = manifest_;
-  work_in_order(ranges.size(), [&](size_t task, size_t thread) -> Finish {
+  const uint32_t at_once = steps_in_block(fields.front(), ranges, cell_bytes);
+  const size_t tasks = ranges.size() * ((steps.count + at_once - 1) / at_once);
+  work_in_order(tasks, [&](size_t task, size_t thread) -> Finish {
     std::unique_ptr<BlockSource>& source = sources_[thread];
     if (!source) source = std::make_unique<BlockSource>(directory_, study_info_, hurry_);
-    const auto [first, end] = ranges[task];
-    KeptBlock block{first, end - first};
+    const auto [first, end] = ranges[task % ranges.size()];
+    const uint32_t before = task / ranges.size() * at_once;
+    KeptBlock block{
+        {steps.first + before, std::min(at_once, steps.count - before)}, first, end - first};
     std::vector<Buffer> answers;
     for (const study::FieldSpec& field : fields) try {
+        const auto [step, count] = field.steps > 1 ? block.steps : StepRange();
+        block.steps_of.push_back(count);
         answers.push_back(source->get(
-            fmt::format("/v1/values/{}?epoch={}&steps={}&cells={}:{}&weights_digest={}", field.name,
-                        epoch_, field.steps > 1 ? step : 0, first, end, weights_.digest)));
+            fmt::format("/v1/values/{}?epoch={}&steps={}:{}&cells={}:{}&weights_digest={}",
+                        field.name, epoch_, step, step + count, first, end, weights_.digest)));
         const ByteView values =
             read_map(answers.back().view(), {{"field", field.name},
                                              {"epoch", epoch_},
                                              {"run_ids", run_ids},
                                              {"dtype", estimator::name_of(field.precision)},
-                                             {"shape", {manifest_.size(), 1, block.cells}}});
+                                             {"shape", {manifest_.size(), count, block.cells}}});
         const bool is_narrow = field.precision == estimator::Precision::kFloat32;
         block.values.push_back(is_narrow ? viewed_as<float>(values) : viewed_as<double>(values));
       } catch (const CorruptData& fault) {
@@ -139,7 +164,7 @@ void KeptRuns::scan(const std::vector<study::FieldSpec>& fields, uint32_t step,
       }
     return [&, task, finish = work(block)] {
       if (finish) finish();
-      if (progress) progress(double(task + 1) / double(ranges.size()));
+      if (progress) progress(double(task + 1) / double(tasks));
     };
   });
 }

@@ -34,8 +34,8 @@ void RunDistances::write(const Block& block, const Variable&, size_t, const std:
     for (const uint32_t place : contents_.runs.places())
       has_weight_.push_back(weights.counted[place] > 0);
   }
-  map_ = as_doubles(block.field, values, block.cells);
-  values_.resize(squares_.size() * block.cells * value_bytes(block.field.precision));
+  map_ = as_doubles(block.field, values, block.steps * block.cells);
+  values_.resize(squares_.size() * map_.size() * value_bytes(block.field.precision));
   rows_come_ = 0;
 }
 

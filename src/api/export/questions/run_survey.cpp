@@ -85,7 +85,7 @@ NotableRuns survey_field(KeptRuns& kept, const study::FieldSpec& field, const Co
       if (cells && !std::ranges::binary_search(*cells, block.first_cell + cell)) continue;
       const auto gather = [&](auto all) {
         for (size_t run = 0; run < runs.size(); ++run)
-          values[run] = all[runs[run].place * block.cells + cell];
+          values[run] = all[block.row(0, runs[run].place, 0) + cell];
       };
       std::visit(gather, block.values.front());
       add_series(values, field, absence, room, *own);
@@ -93,7 +93,7 @@ NotableRuns survey_field(KeptRuns& kept, const study::FieldSpec& field, const Co
     return [&sums, own] { sums.add(*own); };
   };
   for (uint32_t i = 1; i <= steps; ++i)
-    kept.scan({field}, uint64_t{field.steps} * i / steps - 1, cells, work);
+    kept.scan({field}, {uint32_t(uint64_t{field.steps} * i / steps - 1)}, cells, work);
   NotableRuns notable{field.name, field.units, field.low_is_worse, cells || steps < field.steps};
   for (size_t run = 0; run < runs.size() && sums.series > 0; ++run) {
     sums.sketches[run].run = runs[run].id;

@@ -55,9 +55,10 @@ struct SeriesMaker::Input {
 // other.
 class SeriesMaker::Batch {
  public:
-  Batch(const SeriesMaker& maker, const KeptBlock& block)
+  Batch(const SeriesMaker& maker, const KeptBlock& block, uint32_t step)
       : maker_(maker),
         block_(block),
+        step_(step),
         runs_(maker.runs_.size()),
         is_rounded_(maker.asked_.is_rounded()),
         has_parameters_(std::ranges::any_of(maker.inputs_,
@@ -66,7 +67,7 @@ class SeriesMaker::Batch {
         columns_(maker.inputs_.size()) {
     for (const Input& input : maker.inputs_) {
       if (!input.operand.kept) continue;
-      std::visit([&](auto values) { find_wet_cells(values, input.dry); },
+      std::visit([&](auto values) { find_wet_cells(values, input); },
                  block.values[*input.operand.kept]);
     }
   }
@@ -99,6 +100,10 @@ class SeriesMaker::Batch {
     std::optional<KnownBins> bins;
   };
 
+  size_t row_of(const Input& input, const KeptRuns::Run& run) const {
+    return block_.row(input.operand.kept.value(), run.place, step_);
+  }
+
   void gather(std::span<const study::Piece> pieces) {
     offsets_.clear();
     for (const study::Piece& piece : pieces) {
@@ -108,7 +113,7 @@ class SeriesMaker::Batch {
     for (size_t k = 0; k < columns_.size(); ++k) {
       const Input& input = maker_.inputs_[k];
       if (!input.operand.kept) continue;
-      std::visit([&](auto values) { turn(values, input.dry, columns_[k]); },
+      std::visit([&](auto values) { turn(values, input, columns_[k]); },
                  block_.values[*input.operand.kept]);
     }
     entries_.resize(pieces.size() + is_wet_.size() + 1);
@@ -139,13 +144,14 @@ class SeriesMaker::Batch {
   }
 
   // Each run's row is passed over once, since its neighbour is a whole block further on.
-  void turn(auto values, double dry, Column& column) {
+  void turn(auto values, const Input& input, Column& column) {
+    const double dry = input.dry;
     column.turned.resize(is_wet_.size());
     double* const turned = column.turned.data();
     uint8_t* const is_wet = is_wet_.data();
     const std::span<const size_t> offsets = offsets_;
     for (size_t run = 0, runs = runs_; run < runs && !offsets.empty(); ++run) {
-      const auto* const row = &values[maker_.runs_[run].place * block_.cells];
+      const auto* const row = &values[row_of(input, maker_.runs_[run])];
       for (size_t i = 0; i < offsets.size(); ++i) {
         const double value = row[offsets[i]];
         is_wet[i * runs + run] |= value != dry;
@@ -156,10 +162,11 @@ class SeriesMaker::Batch {
 
   // This goes along the rows, and so is many times quicker than turning them.
   template <class Real>
-  void find_wet_cells(std::span<const Real> values, double dry) {
+  void find_wet_cells(std::span<const Real> values, const Input& input) {
+    const double dry = input.dry;
     const std::span<uint32_t> ever_wet = ever_wet_;
     for (const KeptRuns::Run& run : maker_.runs_) {
-      const Real* const row = &values[run.place * block_.cells];
+      const Real* const row = &values[row_of(input, run)];
       for (size_t i = 0; i < ever_wet.size(); ++i) ever_wet[i] |= row[i] != Real(dry);
     }
   }
@@ -237,6 +244,7 @@ class SeriesMaker::Batch {
 
   const SeriesMaker& maker_;
   const KeptBlock& block_;
+  const uint32_t step_;
   const size_t runs_;
   const bool is_rounded_, has_parameters_;
   std::vector<uint32_t> ever_wet_;  // for each of the block's cells
@@ -287,9 +295,9 @@ SeriesMaker::SeriesMaker(const AskedField& asked, const study::Layout& layout, c
 
 SeriesMaker::~SeriesMaker() = default;
 
-void SeriesMaker::make(const KeptBlock& block, std::span<const study::Piece> pieces,
+void SeriesMaker::make(const KeptBlock& block, uint32_t step, std::span<const study::Piece> pieces,
                        const Visit& visit) const {
-  Batch batch(*this, block);
+  Batch batch(*this, block, step);
   std::vector<study::Piece> some;
   size_t values = 0;
   for (const study::Piece& piece : pieces) {

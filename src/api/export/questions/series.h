@@ -36,10 +36,12 @@ class SeriesMaker {
               const study::ParameterTable& parameters);
   ~SeriesMaker();
 
-  // Calls `visit` for each of the pieces that has data, all of which are in the block. Any thread
-  // may call it. Throws UserError if a result is not a number.
+  // Calls `visit` for each of the pieces that has data, all of which are in the block. `step` is
+  // counted from the block's first. Any thread may call it. Throws UserError if a result is not a
+  // number.
   using Visit = std::function<void(const study::Piece&, const Series&)>;
-  void make(const KeptBlock& block, std::span<const study::Piece> pieces, const Visit& visit) const;
+  void make(const KeptBlock& block, uint32_t step, std::span<const study::Piece> pieces,
+            const Visit& visit) const;
 
  private:
   struct Input;

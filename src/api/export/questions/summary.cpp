@@ -236,9 +236,9 @@ void Sheet::write_total_indices(Block block, MapFile& file) const {
   }
 }
 
-void Sheet::write(MapFile& file, size_t step, size_t first_cell) {
+void Sheet::write(MapFile& file, StepRange steps, size_t first_cell) {
   const size_t bytes = cells_ * value_bytes(plan_.field.precision);
-  Block block{plan_.field, step, 1, first_cell, cells_};
+  Block block{plan_.field, steps.first, steps.count, first_cell, cells_ / steps.count};
   write_total_indices(block, file);
   for (size_t index = 0; index < maps_.size(); ++index) {
     const Layers& layers = plan_.parts[index].layers;

@@ -37,17 +37,17 @@ struct SummaryPlan {
   const Years* years = nullptr;
 };
 
-// Some cells of each of a field's maps, at one step. A cell that is given no series has NaN.
+// Some cells of each of a field's maps, at some steps. A cell that is given no series has NaN.
 class Sheet {
  public:
-  // Only a sheet `with_values` holds each run's.
+  // Its `cells` are numbered through the steps. Only a sheet `with_values` holds each run's.
   Sheet(const SummaryPlan& plan, size_t cells, bool with_values);
 
   // Takes series, for one thread. Several may fill different cells of a sheet at once.
   using Pen = std::function<void(size_t cell, const Series&)>;
   Pen pen();
 
-  void write(MapFile& file, size_t step, size_t first_cell);
+  void write(MapFile& file, StepRange steps, size_t first_cell);
 
  private:
   template <class Real, class Reader>
