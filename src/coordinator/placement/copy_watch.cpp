@@ -15,12 +15,15 @@ constexpr Epoch kNotBegun = UINT32_MAX;
 constexpr uint32_t kMostFreshStarts = 3;
 // A copy that only keeps pace becomes current as soon as its rank has a moment to spare.
 constexpr Duration kLongestPacing = 2min;
+constexpr Duration kLongestDeadline = 8 * CopyWatch::kDeadline;
+constexpr Duration kGivingUpForgotten = 5min;
 
 }  // namespace
 
 void CopyWatch::step(const Work& work) {
   const Duration elapsed =
       std::min(kLongestStep, context_.now() - std::exchange(last_step_, context_.now()));
+  if (work.empty() && context_.now() - given_up_at_ > kGivingUpForgotten) deadline_ = kDeadline;
   std::map<RankName, Worker> before = std::exchange(workers_, {});
   for (const auto& [name, copies] : work) {
     const RankView& rank = sessions_.at(name);
@@ -38,7 +41,9 @@ protocol::CopyTimer CopyWatch::recorded_timer(const RankName& name) const {
 CopyWatch::Worker CopyWatch::resume(const RankName& name,
                                     const std::vector<wire::Copy>& copies) const {
   const protocol::CopyTimer recorded = recorded_timer(name);
-  Worker worker{.idle = recorded.idle_ms * 1ms, .goal = context_.appended().epoch()};
+  Worker worker{.idle = recorded.idle_ms * 1ms,
+                .goal = context_.appended().epoch(),
+                .first_deadline = deadline_};
   for (const wire::Copy& copy : copies) {
     Furthest& best = worker.copies[copy.shard] = measure(sessions_.at(name), copy);
     best.doubts_source = recorded.doubts_source;
@@ -57,7 +62,7 @@ void CopyWatch::record_timers() {
     if (!workers_.contains(name) && context_.now() - began_ < study::kTimeToReconnect) continue;
     protocol::CopyTimer timer{name};
     if (const auto worker = workers_.find(name); worker != workers_.end()) {
-      const auto& [copies, idle, goal, paced] = worker->second;
+      const auto& [copies, idle, goal, paced, first_deadline] = worker->second;
       timer.idle_ms = std::min(idle, kDeadline) / kRecordingStep * (kRecordingStep / 1ms);
       timer.doubts_source =
           std::ranges::any_of(std::views::values(copies), &Furthest::doubts_source);
@@ -81,7 +86,7 @@ CopyWatch::Furthest CopyWatch::measure(const RankView& rank, const wire::Copy& c
 CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
                                     const std::vector<wire::Copy>& copies, Duration elapsed) const {
   const Epoch epoch = context_.appended().epoch();
-  Worker after{.goal = epoch};
+  Worker after{.goal = epoch, .first_deadline = deadline_};
   bool unfinished = false;
   bool advanced = false;
   bool keeps_pace = before.paced < kLongestPacing;
@@ -112,7 +117,10 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
   }
   if (!unfinished || advanced) return after;
   after.paced = before.paced + elapsed;
-  if (!keeps_pace) std::tie(after.idle, after.goal) = std::pair(before.idle + elapsed, before.goal);
+  if (keeps_pace) return after;
+  after.idle = before.idle + elapsed;
+  after.goal = before.goal;
+  after.first_deadline = before.first_deadline;
   return after;
 }
 
@@ -125,7 +133,13 @@ bool CopyWatch::doubts_source(const RankName& rank, ShardId shard) const {
 
 bool CopyWatch::is_stuck(const RankName& rank) const {
   const auto worker = workers_.find(rank);
-  return worker != workers_.end() && worker->second.idle > kDeadline;
+  return worker != workers_.end() && worker->second.idle > deadline_;
+}
+
+// Ranks that were stuck together, as on one host, double it only once.
+void CopyWatch::note_given_up(const RankName& rank) {
+  deadline_ = std::clamp(2 * workers_.at(rank).first_deadline, deadline_, kLongestDeadline);
+  given_up_at_ = context_.now();
 }
 
 }  // namespace quorra::coordinator

@@ -28,6 +28,9 @@ class CopyWatch {
   // True from about halfway: the fault may be the source's, so another should be tried.
   bool doubts_source(const RankName& rank, ShardId shard) const;
   bool is_stuck(const RankName& rank) const;
+  // The stuck rank's work has been taken from it. It may only have been slow, and the next try may
+  // be no quicker, so the deadline of every rank is doubled for a while.
+  void note_given_up(const RankName& rank);
 
  private:
   // The furthest that one copy has come, by each measure.
@@ -43,8 +46,9 @@ class CopyWatch {
   struct Worker {
     std::map<ShardId, Furthest> copies;
     Duration idle{};
-    Epoch goal = 0;    // the study's epoch when `idle` began. To reach it is to keep pace
-    Duration paced{};  // for which it has done no more than that
+    Epoch goal = 0;             // the study's epoch when `idle` began. To reach it is to keep pace
+    Duration paced{};           // for which it has done no more than that
+    Duration first_deadline{};  // when `idle` began
   };
 
   protocol::CopyTimer recorded_timer(const RankName& name) const;
@@ -62,6 +66,8 @@ class CopyWatch {
   std::map<RankName, Worker> workers_;
   const Time began_ = context_.now();
   Time last_step_;
+  Duration deadline_ = kDeadline;
+  Time given_up_at_;
 };
 
 }  // namespace quorra::coordinator

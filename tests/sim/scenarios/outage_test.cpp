@@ -169,5 +169,18 @@ TEST_F(Outage, TheStatusSaysWhyARunThatCannotBeSentAgainWaits) {
   EXPECT_THAT(study.complaint(), IsEmpty());
 }
 
+// No load shows progress before it ends, which is after the first deadline.
+TEST(SlowLoads, GetOneHeirShedAndNotEachInTurn) {
+  SimulatedStudy study({.ranks = 4, .shards = 16});
+  study.complete_runs(0, 3);
+  for (RankMachine& rank : study.ranks) rank.node().load_delay = 30s;
+  const ShedWatch watch(study);
+  study.ranks[1].cut_power();
+  study.complete_runs(3, 6);
+  study.world.run_for(100s);
+  EXPECT_THAT(watch.first_shed_at, SizeIs(1));
+  EXPECT_THAT(study.query().manifest, SizeIs(6));
+}
+
 }  // namespace
 }  // namespace quorra::simulated
