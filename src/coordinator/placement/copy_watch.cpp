@@ -11,9 +11,7 @@ constexpr Duration kDoubtSourceAfter = 15s;
 constexpr Duration kLongestStep = 1s;
 constexpr Duration kRecordingStep = 3s;
 constexpr Epoch kNotBegun = UINT32_MAX;
-// A download ends early, or is followed by another, when its source replaces the checkpoint.
-constexpr uint32_t kMostFreshStarts = 3;
-// A copy that only keeps pace becomes current as soon as its rank has a moment to spare.
+// Copies that move, but do not gain, usually become current once their rank has time to spare.
 constexpr Duration kLongestPacing = 2min;
 constexpr Duration kLongestDeadline = 8 * CopyWatch::kDeadline;
 constexpr Duration kGivingUpForgotten = 5min;
@@ -79,8 +77,8 @@ CopyWatch::Furthest CopyWatch::measure(const RankView& rank, const wire::Copy& c
   if (!holding) return {.stored_lag = kNotBegun, .loaded_lag = kNotBegun};
   const Epoch epoch = context_.appended().epoch();
   const Epoch loaded_lag = holding->loaded ? epoch - *holding->loaded : kNotBegun;
-  return {holding->downloaded, holding->rebuilt, epoch - holding->stored,
-          copy.load ? loaded_lag : 0};
+  return {holding->downloaded,        holding->rebuilt,    epoch - holding->stored,
+          copy.load ? loaded_lag : 0, holding->downloaded, holding->stored};
 }
 
 CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
@@ -89,7 +87,8 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
   Worker after{.goal = epoch, .first_deadline = deadline_};
   bool unfinished = false;
   bool advanced = false;
-  bool keeps_pace = before.paced < kLongestPacing;
+  bool keeps_pace = true;
+  bool moves = false;
   for (const wire::Copy& copy : copies) {
     const Furthest now = measure(rank, copy);
     Furthest best = before.copies.try_emplace(copy.shard, now).first->second;
@@ -97,13 +96,18 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
     advanced |= now.downloaded > best.downloaded || now.rebuilt > best.rebuilt ||
                 now.stored_lag < best.stored_lag || now.loaded_lag < best.loaded_lag;
     keeps_pace &= std::max(now.stored_lag, now.loaded_lag) <= epoch - before.goal;
-    // The study has gone on during the download, so what follows is measured afresh.
-    const bool afresh = now.downloaded < std::exchange(best.last_downloaded, now.downloaded) &&
-                        ++best.downloads_ended <= kMostFreshStarts;
-    best.downloaded = afresh ? now.downloaded : std::max(best.downloaded, now.downloaded);
-    best.stored_lag = afresh ? now.stored_lag : std::min(best.stored_lag, now.stored_lag);
-    best.rebuilt = std::max(best.rebuilt, now.rebuilt);
-    best.loaded_lag = std::min(best.loaded_lag, now.loaded_lag);
+    // A download begins again whenever its source replaces the checkpoint. And to take a shard from
+    // a holder that is behind would have another rank begin from nothing.
+    moves |=
+        now.downloaded > best.last_downloaded ||
+        (now.last_stored > best.last_stored && context_.appended().holds(rank.name(), copy.shard));
+    best = {std::max(best.downloaded, now.downloaded),
+            std::max(best.rebuilt, now.rebuilt),
+            std::min(best.stored_lag, now.stored_lag),
+            std::min(best.loaded_lag, now.loaded_lag),
+            now.last_downloaded,
+            now.last_stored,
+            best.doubts_source};
     if (before.idle > kDoubtSourceAfter && now.stored_lag != 0 &&
         !std::exchange(best.doubts_source, true)) {
       best.downloaded = 0;  // from another source, it begins again
@@ -117,7 +121,7 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
   }
   if (!unfinished || advanced) return after;
   after.paced = before.paced + elapsed;
-  if (keeps_pace) return after;
+  if ((keeps_pace || moves) && after.paced < kLongestPacing) return after;
   after.idle = before.idle + elapsed;
   after.goal = before.goal;
   after.first_deadline = before.first_deadline;

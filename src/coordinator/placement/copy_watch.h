@@ -8,9 +8,9 @@
 namespace quorra::coordinator {
 
 // Gives the copying and loading of shards a deadline that depends on progress, not on size.
-// Progress means that some copy has come further than ever before. A download may begin again a few
-// times, and a rank's copies may merely keep pace with the commits for a while, but neither counts
-// for ever. A rank with unfinished work and no progress until the deadline is stuck.
+// Progress means that some copy has come further than ever before. For a while after that, less
+// will do: to keep pace with the commits, to download anything, or to add to a copy that the rank
+// already holds. A rank with unfinished work and no progress until the deadline is stuck.
 class CopyWatch {
  public:
   static constexpr Duration kDeadline = 26s;
@@ -39,15 +39,15 @@ class CopyWatch {
     uint32_t rebuilt = 0;
     Epoch stored_lag = 0;
     Epoch loaded_lag = 0;
+    uint64_t last_downloaded = 0;  // these two are as of the last step
+    Epoch last_stored = 0;
     bool doubts_source = false;
-    uint64_t last_downloaded = 0;
-    uint32_t downloads_ended = 0;
   };
   struct Worker {
     std::map<ShardId, Furthest> copies;
     Duration idle{};
     Epoch goal = 0;             // the study's epoch when `idle` began. To reach it is to keep pace
-    Duration paced{};           // for which it has done no more than that
+    Duration paced{};           // since it last came further than ever before
     Duration first_deadline{};  // when `idle` began
   };
 

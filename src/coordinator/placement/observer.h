@@ -34,6 +34,7 @@ class Observer {
   void note_news(const std::optional<wire::Proposal>& proposal);
   bool is_folding(const RankView& primary) const;
   void excuse_checkpoints(Observation& seen);
+  void excuse_returns(Observation& seen) const;
   Duration age_of_entry(uint64_t index) const;
   void observe_copies(ShardId shard, Observation& seen) const;
   void observe_rank(const RankName& name, Observation& seen) const;

@@ -113,7 +113,7 @@ TEST_F(Outage, ARankThatReturnsKeepsItsCopiesWhileTheyKeepPace) {
   const ShedWatch watch(study);
   study.ranks[1].node().background_queue = 2s;
   study.start_all();
-  launch(60, 500ms);
+  launch(68, 500ms);
   EXPECT_EQ(shards_on(1), 0);
   study.await(
       "its first shards", [&] { return shards_on(1) > 0; }, 5s);
@@ -123,17 +123,30 @@ TEST_F(Outage, ARankThatReturnsKeepsItsCopiesWhileTheyKeepPace) {
 TEST_F(Outage, ARankThatReturnsBeforeTheRepairEndsIsNotShedWhileItCatchesUp) {
   delay_copies(1min);
   study.ranks[1].cut_power();
-  launch(100, 100ms);
+  launch(20, 500ms);
   const ShedWatch watch(study);
   const GapWatch gaps(study);
-  delay_copies(4s);
+  delay_copies(8s);
   study.start_all();
-  launch(120, 500ms);
+  launch(50, 1s);
   EXPECT_THAT(watch.first_shed_at, IsEmpty());
   EXPECT_LT(seconds(gaps.longest), 3);
   delay_copies({});
   expect_every_run();
   study.await_rest();
+}
+
+TEST_F(Outage, ARankThatReturnsBeforeTheRepairEndsIsShedIfItCannotCatchUp) {
+  delay_copies(20s);
+  study.ranks[1].cut_power();
+  launch(10, 1s);
+  const ShedWatch watch(study);
+  delay_copies({});
+  study.ranks[1].node().copy_delay = 1h;
+  study.start_all();
+  launch(32, 1s);
+  EXPECT_THAT(watch.first_shed_at, ElementsAre(Key("rank-1")));
+  expect_every_run();
 }
 
 TEST_F(Outage, OneOfThreeIsNotShedForAFewStallsButIsOnceItHangs) {
@@ -171,15 +184,15 @@ TEST_F(Outage, TheStatusSaysWhyARunThatCannotBeSentAgainWaits) {
 
 // No load shows progress before it ends, which is after the first deadline.
 TEST(SlowLoads, GetOneHeirShedAndNotEachInTurn) {
-  SimulatedStudy study({.ranks = 4, .shards = 16});
+  SimulatedStudy study({.ranks = 4, .runs = 23, .shards = 16, .handoff_bytes = 4000});
   study.complete_runs(0, 3);
   for (RankMachine& rank : study.ranks) rank.node().load_delay = 30s;
   const ShedWatch watch(study);
   study.ranks[1].cut_power();
-  study.complete_runs(3, 6);
+  for (RunId run = 3; run < 23; ++run, study.world.run_for(1s)) study.launch(run);
   study.world.run_for(100s);
   EXPECT_THAT(watch.first_shed_at, SizeIs(1));
-  EXPECT_THAT(study.query().manifest, SizeIs(6));
+  EXPECT_THAT(study.query().manifest, SizeIs(23));
 }
 
 }  // namespace
