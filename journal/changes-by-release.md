@@ -7,6 +7,7 @@ full lists of mends and smaller changes, in the words of their day. [The index o
 
 ### Other fixes
 
+- `quorra runs --state` takes `counted`. The plan and the maps no longer speak of a rank error if the only field without an `absolute_error` is exact.
 - A host that returns with an empty disk no longer starts a second set of nodes, which stopped acknowledgments and could orphan the only good copy.
 - After a crash, a rank reads only what it wrote lately, and checks the rest while it serves. Runs are acknowledged while restarted ranks load their shards, with any estimator.
 - Acknowledgments no longer wait for a checkpoint that is queued behind scrubbing or new copies. Dead runs are noticed while ranks load, and on an overloaded machine.

@@ -320,9 +320,11 @@ void print_plan(const study::Study& study, const Options& options, const json& p
         {shown(one["percentile"]), percent(one["typical"]), percent(one["typical_bound"])});
   }
   fmt::print("\n");
-  if (!plan["errors"].empty()) {
+  if (study::has_rank_errors(study.fresh_layout())) {
     fmt::print("A typical cell's rank error{}, from a trial on normal data\n{}\n",
-               plan["rank_histogram_bytes"] > 0 ? " in the fields without absolute_error" : "",
+               plan["rank_histogram_bytes"] > 0 || plan["kept_values"] != ""
+                   ? " without absolute_error or keep_values"
+                   : "",
                aligned(errors, "  "));
   }
   fmt::print("{}", paragraph(plan["stated_error"]));

@@ -11,7 +11,8 @@
 namespace quorra::cli {
 namespace {
 
-int list_runs(const std::string& path, const std::vector<std::string>& states, bool as_json) {
+int list_runs(const std::string& path, std::vector<std::string> states, bool as_json) {
+  std::ranges::replace(states, std::string("counted"), std::string("committed"));  // the API's word
   const std::string filter = states.empty() ? "" : fmt::format("?state={}", fmt::join(states, ","));
   const study::StudyDirectory directory = open_original(path);
   const auto servers = start_if_stopped(directory);
@@ -41,9 +42,11 @@ Command::Action define_runs(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto states = std::make_shared<std::vector<std::string>>();
   CLI::Option* const by_state =
-      app.add_option("--state", *states, "Only runs in these states")
+      app.add_option("--state", *states,
+                     "Only runs in these states, of which counted and committed are the same")
           ->delimiter(',')
-          ->check(CLI::IsMember({"waiting", "running", "committed", "failed", "resubmitted"}));
+          ->check(CLI::IsMember(
+              {"waiting", "running", "counted", "committed", "failed", "resubmitted"}));
   const auto as_json = std::make_shared<bool>();
   app.add_flag("--json", *as_json, "Print a JSON list, with every attempt");
   const auto options = std::make_shared<api::ExportOptions>();

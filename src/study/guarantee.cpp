@@ -17,6 +17,13 @@ std::optional<Guarantee> guarantee_in_rank(const Layout& layout) {
   return guarantee_of_estimator(layout.estimator);
 }
 
+bool is_exact(const Field& field) { return field.keep_values && !field.error; }
+
+bool has_rank_errors(const Layout& layout) {
+  return std::ranges::any_of(layout.fields,
+                             [](const Field& field) { return !field.error && !is_exact(field); });
+}
+
 const char* estimator_name(const Layout& layout) {
   return guarantee_in_rank(layout) ? name_of(layout.estimator.kind) : "binned";
 }

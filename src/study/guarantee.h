@@ -19,6 +19,12 @@ struct Guarantee {
 std::optional<Guarantee> guarantee_in_rank(const Layout& layout);
 Guarantee guarantee_of(const Layout& layout, const Field& field);
 
+// Whether its percentiles are found by sorting the very values that were sent.
+bool is_exact(const Field& field);
+// Whether any field is neither exact nor has an error in its own units. If none is, a reader has no
+// use for a word about rank errors.
+bool has_rank_errors(const Layout& layout);
+
 // For a reader's labels: that of the fields which have no error in their own units, or "binned".
 const char* estimator_name(const Layout& layout);
 

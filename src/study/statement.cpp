@@ -25,14 +25,24 @@ std::string error_statement(const Study& study, const Layout& layout, uint32_t c
     if (const auto error = guarantee_of(layout, field).in_units)
       errors.push_back(fmt::format("{} for {}", describe_error(*error, field.units), field.name));
   }
-  std::string in_rank = rank_error_statement(layout, counted);
-  if (errors.empty()) return in_rank;
-  return fmt::format(
-      "Every percentile is within this much of the exact percentile of the runs that are counted: "
-      "{}. This holds in every cell and step, at every epoch, for any values in any order, once "
-      "each is rounded to its field's precision.{}{}",
-      fmt::join(errors, "; "), in_rank.empty() ? "" : " The rest is about the other fields. ",
-      in_rank);
+  std::vector<std::string> sentences;
+  if (!errors.empty()) {
+    sentences.push_back(fmt::format(
+        "Every percentile is within this much of the exact percentile of the runs that are "
+        "counted: {}. This holds in every cell and step, at every epoch, for any values in any "
+        "order, once each is rounded to its field's precision.",
+        fmt::join(errors, "; ")));
+  }
+  if (const std::string in_rank = rank_error_statement(layout, counted); !in_rank.empty()) {
+    if (!errors.empty()) sentences.emplace_back("The rest is about the other fields.");
+    sentences.push_back(in_rank);
+  }
+  for (const Field& field : layout.fields) {
+    if (is_exact(field))
+      sentences.push_back(
+          fmt::format("The maps of {} are exact: its values are kept.", field.name));
+  }
+  return fmt::to_string(fmt::join(sentences, " "));
 }
 
 std::string rank_error_statement(const Layout& layout, uint32_t counted) {
@@ -47,6 +57,7 @@ std::string rank_error_statement(const Layout& layout, uint32_t counted) {
            "least and the greatest value.";
   }
   if (!guarantee->is_chosen()) {
+    if (!has_rank_errors(layout)) return "";
     return "No error was chosen in advance. The estimate in each cell and step is within its own "
            "bound, its rank error, of the exact percentile of the runs that are counted.";
   }

@@ -10,7 +10,7 @@ namespace quorra::study {
 // What is promised of the maps' error, as a paragraph on one line. `study` gives the units.
 // Its example is of the runs that were planned, or of those `counted` if they are more.
 std::string error_statement(const Study& study, const Layout& layout, uint32_t counted = 0);
-// The part of that which is about ranks. Empty if every field has an error in its own units.
+// The part of that which is about ranks. Empty if there is nothing to say of them.
 std::string rank_error_statement(const Layout& layout, uint32_t counted = 0);
 
 // Empty without scenarios.

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 import quorra
-from support.cluster import Cluster, wait_until
+from support.cluster import QUORRA, Cluster, wait_until
 from reported.trigger import TRIGGER
 
 PYTHON = "/usr/bin/python3"
@@ -387,3 +387,15 @@ def test_the_outline_of_an_unknown_level_does_not_pass_for_dry(make):
         return
     with contextlib.closing(sqlite3.connect(file)) as outlines:
         assert outlines.execute("SELECT * FROM depth_rp10_level").fetchall()
+
+
+def test_an_exact_peak_is_promised_no_rank_error(make):
+    depth, peak = {"absolute_error": 0.01}, {"derive": "peak", "from": "depth", "keep_values": True}
+    runs = {**WEIGHTED["runs"], "count": 2, "command": [PYTHON, "solver.py", "{run}"]}
+    cluster = make({"cells": 6, "steps": 4, "fields": {"depth": depth, "peak": peak}, "runs": runs})
+    plan = subprocess.check_output([QUORRA, "plan", cluster.study_file], text=True)
+    cluster.run()
+    for text in plan, quorra.open(cluster.dir).attrs["stated_error"]:
+        said = " ".join(text.split())
+        assert "0.01 for depth" in said and "The maps of peak are exact" in said
+        assert "rank error" not in said and "percentile points" not in said

@@ -158,6 +158,13 @@ def test_cells_that_lie_over_each_other_are_refused(make_cluster: MakeCluster) -
         assert done.returncode == 2 and message in done.stderr and not [*cluster.home.glob("a.*")]
 
 
+def test_a_missing_resolution_is_suggested_as_a_plain_number(make_cluster: MakeCluster) -> None:
+    mesh = FlatMesh(CORNER + [(0, 0), (50, 0), (50, 50), (0, 50)], [[0, 1, 2], [0, 2, 3]])
+    cluster = study_of_one_run(make_cluster, mesh, "cells", [np.ones(2)])
+    done = cluster.quorra("export", cluster.home / "a.tif", "--map=depth_p50", check=False)
+    assert done.returncode == 2 and "so try --resolution 20." in done.stderr
+
+
 def test_wrong_options_are_refused_before_any_server_starts(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({}).up()
     cluster.quorra("down")

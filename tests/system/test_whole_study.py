@@ -179,6 +179,7 @@ def test_run_uses_a_cluster_that_is_up_and_leaves_it_up(make_cluster):
     assert check_live(cluster) == check_file(cluster)
     runs = json.loads(cluster.quorra("runs", "--json", "--state", "committed").stdout)
     assert [run["run"] for run in runs] == list(range(5))
+    assert json.loads(cluster.quorra("runs", "--json", "--state", "counted").stdout) == runs
 
 
 def test_a_terminal_gets_a_bar_that_is_redrawn(make_cluster):

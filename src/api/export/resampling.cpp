@@ -1,6 +1,7 @@
 #include "api/export/resampling.h"
 
 #include "platform/base/errors.h"
+#include "study/statement.h"
 
 namespace quorra::api {
 namespace {
@@ -56,8 +57,8 @@ Raster raster_over(const PlanView& view, std::optional<double> resolution) {
   if (view.west) low[0] = *view.west, high[0] = *view.west + 360;
   const double width = high[0] - low[0], height = high[1] - low[1];
   const std::string remedy = fmt::format(
-      "\n  Nothing was exported. The mesh measures {:.6g} by {:.6g}, so try --resolution {:.1g}.",
-      width, height, std::sqrt(width * height / double(view.faces())) / 2);
+      "\n  Nothing was exported. The mesh measures {:.6g} by {:.6g}, so try --resolution {:g}.",
+      width, height, study::rounded_up(std::sqrt(width * height / double(view.faces())) / 2, 1));
   if (!resolution) {
     if (const std::optional<Raster> lattice = lattice_of(view)) return *lattice;
     throw UserError("a GeoTIFF needs a grid of two axes, or else the width of its pixels." +

@@ -259,15 +259,11 @@ class AccuracyQuery final : public Query {
     std::string statement = study::error_statement(*study_, layout_, runs), verdict;
     if (layout_.scenarios.count() > 1)
       statement += " That holds for each scenario's runs by themselves.";
-    for (const study::Field& field : layout_.fields) {
-      if (field.keep_values && !field.error)
-        statement += fmt::format(" The maps of {} are exact: its values are kept.", field.name);
-    }
     if (!weights_statement_.empty()) statement += " " + weights_statement_;
     const std::optional<study::Guarantee> in_rank = study::guarantee_in_rank(layout_);
     const bool is_stated_in_rank = in_rank && in_rank->is_chosen();
     const std::string worst = in_rank && stride_ == 1 && report_["runs"] > 0 ? worst_cells() : "";
-    if (!is_stated_in_rank) statement += worst;
+    if (!is_stated_in_rank && study::has_rank_errors(layout_)) statement += worst;
     if (outside > 0) {
       verdict = fmt::format(
           "{} percentiles of cells and steps are outside the stated error. This is a bug in "

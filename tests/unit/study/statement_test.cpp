@@ -44,5 +44,17 @@ TEST(Statement, GivesAnErrorInTheFieldsOwnUnitsAndSpeaksOfRanksOnlyForTheOtherFi
   EXPECT_THAT(statement(), testing::HasSubstr("other fields. The compact estimator guarantees"));
 }
 
+TEST(Statement, SpeaksOfNoRankErrorIfTheOtherFieldsAreExact) {
+  Study study{.places = {{.cells = 9}}, .fields = {{{.name = "peak"}}}};
+  study.fields[0].keep_values = true;
+  const auto statement = [&] { return error_statement(study, study.fresh_layout()); };
+  EXPECT_EQ(statement(), "The maps of peak are exact: its values are kept.");
+  study.fields.push_back({{.name = "depth", .error = {{0.01}}}});
+  EXPECT_THAT(statement(),
+              testing::EndsWith("precision. The maps of peak are exact: its values are kept."));
+  study.fields.push_back({{.name = "speed"}});
+  EXPECT_THAT(statement(), testing::HasSubstr("other fields. No error was chosen in advance."));
+}
+
 }  // namespace
 }  // namespace quorra::study
