@@ -175,6 +175,7 @@ An entry that is marked **superseded** tells of a design that has been replaced,
 - [Tests that had been weakened](weakened-tests.md): making each as strict again, and what that showed.
 - [Seeds that failed once in ten thousand](rare-seeds.md): whose fault each was, and scenarios that held by luck.
 - [The audit](audit.md): checking each promise from outside, on real processes under faults.
+- [A model's reading of the manual](reading-the-manual.md): from a pilot in ANUGA to losses by building, and where the pages misled.
 - [Tests that failed now and then](flaky-tests.md): why load hides races, and stalls show them.
 - [The site and the checks](site-and-checks.md): what clang-tidy costs and found, and counting lines in killed processes.
 - [The time that a build takes](build-time.md): a macro that cost a third, batches, ccache, and why there is no precompiled header.
