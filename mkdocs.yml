@@ -19,9 +19,9 @@ nav:
       - docs/guide/choosing-an-error.md
       - docs/guide/cluster.md
       - docs/guide/results.md
+      - docs/guide/operations.md
       - docs/guide/*.md
   - Operating:
-      - docs/operating/operations.md
       - docs/operating/troubleshooting.md
       - docs/operating/known-issues.md
       - docs/operating/*.md

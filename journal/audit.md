@@ -634,7 +634,7 @@ failed, with 55 violations,** all from faults and checks that were new.
 
 | Layout | Violations | Cause |
 |---|---|---|
-| `stated` | 1 of `study_goes_on` | **Quorra's, and not mended.** With every disk short, late shards had no room to catch up, so no whole map could be read until there was room. The guide had promised otherwise, and now [says so](../docs/operating/operations.md#disk). The fault now allows it. |
+| `stated` | 1 of `study_goes_on` | **Quorra's, and not mended.** With every disk short, late shards had no room to catch up, so no whole map could be read until there was room. The guide had promised otherwise, and now [says so](../docs/guide/operations.md#disk). The fault now allows it. |
 | `five` | 50 of `study_goes_on` | The rig waited for the claim of a launcher that it had killed, and then gave up with the study paused. |
 | `launched` | 1 of `late_shards_are_explained` | The rig expected short disks to stop the commits, but they went on. |
 | `fields` | 3 of `shares_fit_the_runs` | With under 40 runs, three cells' shares were up to 0.76 off, beside a margin of over 2. Below 100 runs the check now allows a share's own margin, and skips a cell where one is over 1. |

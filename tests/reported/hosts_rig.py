@@ -121,7 +121,7 @@ class Site:
         host.quorra("server", "--invitation", self.invitation, *host.options, "--no-wait", *counts)
 
     def three(self, changes={}, disk=None):
-        """As docs/operating/operations.md starts hosts that share no file system."""
+        """As docs/guide/operations.md starts hosts that share no file system."""
         first, *others = hosts = [self.host(changes, disk) for _ in range(3)]
         first.quorra("up", first.file, *first.options, "--ranks", 1, "--no-wait")
         self.invite(first)
