@@ -206,3 +206,23 @@ So did another, for these.
 | 1a200c85: two known issues take only a refusal for a refusal | Stricter once they are mended. Until then a command that fails by chance counts as the expected failure, as a failed set-up already did. |
 | c520c580: a run on a drained host | Stricter: `quorra down` must now succeed afterwards. |
 | ccabc633, a56328b8, aa072a98 and 62650c55 | They only add tests. |
+
+## The tests that 0.6.0 changed
+
+A reader who wrote none of them went through these. The 43 reproductions from which this release's tests of open bugs were adapted were also run as first written, and all pass.
+
+| Change | Verdict |
+|---|---|
+| Two tests of flags that reach a running attempt are gone | That mechanism is gone. The test of a trial's marker now waits a second for it to be passed on, which can miss a fault under load, but cannot fail for load. |
+| The expected failures of a host that is off, of bare times and of a stop file | Replaced by `test_boundaries.py`, which asserts the documented outcome in both directions. |
+| An unused file may be removed; a package that only the job finds; a result that one run wrote; a spent inotify | Stricter: each must now pass, in more variants. |
+| A folder that is only read has three copies for twelve runs in turn, where two runs at once were to share one | **Looser** than the old aim, which never passed. Each run that goes at once has its own copy by design. |
+| `test_restarts.py` only prints the ranks that are shed over 25 s after a restart (a5d6e6f4, 9466eb0a) | **Looser.** A starved machine can rightly cause that, so it cannot be put back. `stalls_test.cpp` requires that nobody is shed. |
+| A host that keeps only its folder of nodes (f0b379d3) | **Looser:** the study had no counted run to lose. It has ten again. |
+| An archive's XDMF arrays are compared by value (92a3c5c2) | **Looser:** their types were no longer compared. They are again. |
+| The report's sampling error is judged by the saved interval (a776971a) | The old upper limit was wrong for the default estimator. The lower limit, and both limits of the other fields, are as they were. |
+| The plan's inodes are tested with 100 more inputs (9b9972fa) | The same limits, though the dead ends are now a smaller share of the count. |
+| Copies of a running study may lose files that change (19f38096) | As strict. Any other complaint of `cp` fails, and two calls that were unchecked are now checked. |
+| 41b17e6d, ba0eefd9, 66e60745, 4a323eda, 437fc55f, ae536fd1, 65bd7f56, 8cbdc463, 956892fb, 66732448 and e6a8a879 | As strict. |
+| cb04ea87, 68306481, c148e880, aa2a89b9 and dda05782 | Stricter. |
+| 4a33c30c and 55dd3562 | Each dropped a case, and both cases had already been put back. |

@@ -10,7 +10,7 @@ import pytest
 
 from audit.lab.lab import sh
 from reported.hosts_rig import Site, apart, child_of, until
-from reported.test_separate_hosts import acknowledges, resumed_by_run
+from reported.test_separate_hosts import acknowledges, resumed_by_run, send_runs
 from reported.trigger import TRIGGER
 
 LONG = {"runs": {"count": 4000}}
@@ -142,7 +142,8 @@ def boot_that_was_cut_short(site: Site) -> bool:
 def all_but_the_folder_of_nodes(site: Site) -> bool:
     """Its `quorra run` had yet to launch, so no stand-in comes, and its boot starts nothing."""
     emptied, other = hosts = two(site)[::-1]
-    before = {"committed": 0, "ranks": homes_of_ranks(site, other)}
+    send_runs(emptied, range(10))
+    before = {"committed": 10, "ranks": homes_of_ranks(site, other)}
     emptied.quorra("down")
     run = site.start(emptied, "run", emptied.file)
     assert until(lambda: site.status(emptied).get("stopped") is False, 30)

@@ -108,7 +108,7 @@ def contents_of(file: Path) -> Any:
             saved.visititems(arrays.__setitem__)
             datasets = {name: one for name, one in arrays.items() if isinstance(one, h5py.Dataset)}
             assert len(datasets) > 20
-            return [repr(np.asarray(one[()]).tolist()) for one in datasets.values()]
+            return [(one.dtype, repr(np.asarray(one[()]).tolist())) for one in datasets.values()]
     return file.read_bytes()
 
 
