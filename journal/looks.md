@@ -51,5 +51,6 @@ A time of access moves only once a day, unless the file has changed since. So th
 - **A coloured `ls` on the job's machine repeats the run,** as `ls -lL` does. For each link it calls `readlink` and then `stat` on the target, and a run's `os.path.exists` or `Path.resolve` makes those very calls, as the same user. We looked for a path that only one of the two could follow.
   A path can depend on the caller only through `/proc/self`, and so on its root, its current folder or its descriptors. The visitor may share the first two, and Python's `subprocess` and `mpirun` close the third, so a part of the job would pass for a visitor.
   Nor will the rule of the last section do. A link has one time of access and raises no event, so `ls` hides any use that the run made since the watcher's last look. And a script that polls the runs' logs makes every run seem visited all the time. A solver's `glob` followed by `exists` would then pass for `ls` in every run, and that is how most runs use an unlisted input, whereas few walk without following. So that risk was not taken.
+  A later reader went through this again, by argument, and found no sign that only one of the two gives. The failing test stays in `tests/reported/test_projects.py`.
 - So it does after a walk, if it searches, or has a feed, a container or nodes without a watcher. A feed comes by the link too, and the others may not see the tripwires.
 - A run's own walk within three seconds of a visitor's command goes unnoticed, if it follows no link and is neither `find` nor spelt in a script. Both raise the same event, which names no process. Any run that is not being looked at still stops the study.

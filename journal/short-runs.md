@@ -67,9 +67,46 @@ The leader and the ranks also used to write a snapshot as soon as the table was 
 
 Sending the parts side by side would gain nothing, since etcd runs on one core. Keeping only digests in etcd would save the rest, but a new leader whose directory had an older table would then have to treat etcd as lost.
 
+## The first run, again
+
+This section and the next were measured on another virtual machine, with 32 AMD EPYC cores. On six cores, at a load of 25 to 60, the first run came after 7.9 to 11 s. We sampled every process of a start, with its stacks. The 9.6 s of that trial were:
+
+| Stretch | s | On what |
+|---|---|---|
+| `quorra run`, until the supervisor starts | 2.4 | 0.6 to check and parse the table. Most of the rest was fresh memory: each buffer of 45 MB is mapped anew, and each of its pages faults. |
+| The supervisor and the nodes start | 1.0 | Each parses the table, and the leader takes a digest of its rows. |
+| The table goes into the ledger | 3.1 | 0.7 to take that digest again. Then each piece is deflated and put into etcd, one after another. |
+| `quorra run` stores the ledger's answer | 1.3 | It wrote the directory's `definition` and its spare twice more, and read them back. |
+| The launcher, until a run counts | 1.8 | It parses the table, and takes 0.4 s to queue a million runs. |
+
+| Change | CPU time before and after, in one profile of each |
+|---|---|
+| The digest of the rows is taken without a string and an `Encoder` for each value. It is the same number. | 0.9 and under 0.3 s in the leader |
+| A file is compared with what would be written through a small buffer. The `definition` is encoded into room that fits, and a process remembers the one that it wrote. | 2.6 and 2.0 s in `quorra run`, apart from its parsing |
+| A plain decimal is known to be a real number without being converted. | 0.31 and 0.17 s to parse the table in `quorra run`. Every node runs the same code. |
+
+In five alternate trials of each build, the first run came after 7.9, 8.1, 9.2, 9.8 and 8.8 s before, and 7.9, 7.8, 7.6, 7.0 and 7.9 s after. A resumed study gained nothing: 4.2 to 5.1 s before, and 4.5 to 5.0 s after.
+The earlier figures of 9 to 23 s were taken on three or four busier cores of the Xeon machine, so most of the way down from them is not these changes' doing.
+
+## The rate, with more cores
+
+With the solvers included, the rate had only been measured on three or four busy Xeon cores. With no change to the launcher, it is about 200 runs a second on six shared cores, and about 280 when it may use all 32. We timed the launcher's loop, with 20,000 rows and 32 cores, at 363 runs a second:
+
+| The loop waits for | Share of its time |
+|---|---|
+| Sixteen attempts to be prepared, side by side | 63% |
+| Their jobs to start | 16% |
+| The collector to take the ended jobs | 9% |
+| The servers, for claims and news | 9% |
+
+- **Failed: batches of 64 attempts for the same 16 threads,** so that the loop waits less often for the slowest. On six cores they gave 181, 192 and 228 runs a second, against 251, 189 and 158. On 32 they gave 303 and 299, against 363 and 52. We kept 16.
+- In that trial of 52 a second, the launcher's loop was all but idle, and `finish` took 0.43 s where it usually takes 0.08. We suspect others' writes to the disk, but did not show it.
+- **Below a busy `/tmp`** a tree had about 180 entries and not 72, and six cores gave 137 to 163 runs a second. In memory they gave 230.
+- No one function is worth mending. The launcher spends 5 to 15 ms on a run, mostly in the kernel, on paths and new inodes. The largest single cost, about a fifth on this ext4, is the search for an inode that was not deleted lately.
+
 ## What is left
 
-- **The first start** still parses the table in four processes, one after another, at about 0.4 s each, and writes or compares the directory's copies of it several times. In one trial on three busy cores it took 10 s: 2.8 until the supervisor started, 1.7 until the study was founded, and 4.8 more until the launcher started.
+- **The first start** spends 3 s of its 7 putting the table into etcd, since the leader deflates, sends and awaits one piece at a time. It still parses the table in four processes, one after another, and writes the `definition` and its spare four times.
 - **A leader that is killed comes back too soon.** Its supervisor restarts it within 0.2 s, and it wins the election again. It then reads the whole ledger from etcd, which took 1.7 to 7.9 s, while a standby had read nearly all of it.
   A coordinator that has read nothing should let such a standby go first.
 - **One unnamed file beside the study file costs a fifth of the rate,** since each job then gets [a watcher](job-watcher.md#what-a-watcher-costs).
