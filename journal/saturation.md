@@ -97,12 +97,49 @@ Both times the copies were current within 8 s of their release, while the runs w
   A download would also be shorter, and so less likely to begin again because its source has replaced the checkpoint.
 - A keeper that restarts reads every handoff first, which after a long repair is tens of gigabytes. It could read only their headers, as it does for logs.
 - A server that only reboots loses its shards at once, and is given them again later.
-- The server that came back was twice shed for "progress in copying or loading", each time 27 or 28 s after a restart or a move, while it was being given shards back. Its logs do not say why the copies stood still.
-  `CopyWatch` sees no progress in a download that has begun again, or in a copy that only keeps pace. A stuck copy that no shard is short of should be given up, and its rank left alone.
+
+## The server that returns
+
+**The problem.** On three real servers, the one that came back was twice shed for "progress in copying or loading", each time 27 or 28 s after a restart or a move, while it was being given shards back.
+Its logs do not say why the copies stood still, and we have not found out. The leader now logs how far a copy has come when it gives one up.
+Three servers also shed one for a few short stalls. The `Outage` scenarios showed each fault before its mend.
+
+| The rule | Why |
+|---|---|
+| A move that only improves the balance is given up if it is stuck. Its rank gets no such move for 10 s, and for twice as long each further time. | No shard is short of that copy. Shedding the rank also took away the shards that it had already been given. Such moves already came four at a time, and took turns with commits. |
+| For two minutes after a copy last came further than ever, it is enough to keep pace, to download anything, or to add to a copy that the rank already holds. | A copy that trails by a few epochs becomes current at the first lull. A download begins again when its source replaces the checkpoint. No scenario tests that case by itself. |
+| The deadline doubles each time that a rank's work is taken away, up to 208 s. | Loads of 30 s that showed no progress got each heir shed in turn. One such scenario shed five ranks, and ran out of time with 4 seeds of 40. It now sheds one with each of 40 seeds. |
+| If some rank stores over 256 MB, one of `replicas` + 1 ranks is shed only once it is 10 s behind, at fault, or late for 75% of 20 s. | Handoffs bridge a stall. The price is that maps of a hung rank's shards wait for 10 s, where they waited for 5. |
+| With such shards, a rank that is primary of nothing and 10 s behind counts as rebuilding. | It has returned before the repair ended. It was excused only while it downloaded a checkpoint, and was shed while it fetched the log. |
+
+**What went wrong on the way.**
+
+- We first gave one of three ranks the longer time whatever it stored. A scenario with a slow rank and tiny shards then failed, rightly: moving those costs nothing.
+- The last rule relies on a hung rank being found stuck, and our test of that failed. After 15 s a late backup was offered another source, which could be itself. It then had nothing to fetch, so its timer began again, for ever.
+- We first let a download start afresh three times. No scenario told that from the two minutes, so we took it out.
+
+Three real ranks on four busy cores took 15 runs a second, of 4.8 million binned values. One was killed for a minute and brought back. Another was then stopped five times for 2.3 s, every 3 s.
+
+| One trial each | Ranks shed | Shards moved | The longest gap: after the kill, the return and the stalls | Answers |
+|---|---|---|---|---|
+| Before | 1, for the stalls | 124 | 0.6, 0.3, 1.4 s | right |
+| With the first, second and fourth rules, beside two simulations | 0 | 64 | 0.7, 1.3, 1.1 s | right |
+| With all | 0 | 64 | 1.6, 0.1, 1.4 s | right |
+
+The rank had all its shards again within about 4 s each time, so these trials test only the stalls. **The rules for a slow return have been tried only in simulation.**
+
+**A reboot.** A server that is back before the survivors' copies are current stays a holder, and catches up on its old files. If it is later, it holds nothing.
+It may then be told that the study is settled before it is told to copy anything, and so delete its files. In two of the three trials its 947 MB fell to under 260 MB within 2 s, and it fetched them again. In the other it kept them until the end.
+We left this alone, because old files help only while the source still has the log that follows them. That is about 640 runs of a binned field, or fewer.
+
+**The leader's loop.** With 20,000 to 40,000 handoffs on each keeper, a real leader used half a core where it had used a tenth. To learn whether a late copy could catch up, it looked up the handoff of every run that the copy lacked, several times in each step.
+It now remembers which epochs of each shard have their handoffs, until one goes or a keeper is not up. A simulated outage with 31,500 handoffs on one keeper took 169 s to run, and 47% of that in two functions of that search. It now takes 69 s, with under 2% there. The machine was busy both times.
+
+**Unbuffered runs** still wait for the whole repair, and the status now says so. Their solvers no longer have the values, so a primary would have to hand off its record instead. That changes what counts as a copy.
 
 ## Open
 
-- Three servers can still shed one for a few stalls of two or three seconds in a row, although the other two must then hold everything.
+- Among many ranks, one that is starved for 5 s is still shed, and gets its shards back within a minute. On 44 servers of half a core each, that happened about every 40 s.
 - A rank that hangs in a saturated study stops it for up to half of the time that its runs were queuing anyway.
 - A saturated study still gets only one run every 5 s while a restarted rank loads. We tried as many runs as come to the same bytes, which is five for one rank of eight.
   If the load never ends, the heirs must fold those too, and the study lost 48 s where its test allows 45. We took it out. A binned field has no state to load.

@@ -108,7 +108,7 @@ These are the details of [the protocol](../docs/internals/protocol.md#placement)
 
 Copying and loading must make progress. A rank is **stuck** if it has such work, and for 26 s none of it has come further than
 ever before, whether in bytes downloaded, slabs rebuilt or epochs still to fetch. After 15 s it is given another source, if
-there is one. `CopyTimer` carries this time from one leader to the next.
+there is one. `CopyTimer` carries this time from one leader to the next. [0.6.0 is more patient](saturation.md#the-server-that-returns).
 
 A mesh with few shards may leave some ranks without any. They are spares.
 
