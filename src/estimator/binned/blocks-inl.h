@@ -118,30 +118,27 @@ HWY_INLINE uint8_t* put_block(const Codes& codes, const int32_t* before, uint8_t
 
 // Takes `codes` from those of the step before to the block's, and `in` past it. Returns false if
 // no block begins at `in` and lies before `end`.
-[[nodiscard]] HWY_INLINE bool get_block(const uint8_t*& in, const uint8_t* end, int32_t* codes) {
+[[nodiscard]] HWY_INLINE bool get_block(const uint8_t*& in, const uint8_t* end, Codes& codes) {
   const uint8_t* const block = in;
   const BlockShape& shape = kBlockShapes[*block];
   const auto base = [&]() HWY_ATTR {
     const auto bits = static_cast<int64_t>(load<uint64_t>(block) << shape.up);
     return hn::Set(kWords, static_cast<uint32_t>(bits >> shape.down));
   };
-  if (shape.bytes > end - block) [[unlikely]] {
+  in += shape.bytes;
+  if (in > end) [[unlikely]] {
     return false;
   }
-  in += shape.bytes;
   if (shape.kind == BlockShape::kOffsetsOfChanges) [[likely]] {
-    Codes sums = unpack(block + shape.offsets_start, shape.width);
-    const Codes before = load_codes(codes);
-    for (size_t v = 0; v < kVectors; ++v) sums[v] += before[v] + base();
-    store_codes(sums, codes);
+    const Codes offsets = unpack(block + shape.offsets_start, shape.width);
+    for (size_t v = 0; v < kVectors; ++v) codes[v] += offsets[v] + base();
   } else if (shape.kind == BlockShape::kOffsets) {
-    Codes sums = unpack(block + shape.offsets_start, shape.width);
-    for (Words& some : sums) some = hn::IfThenElseZero(some != hn::Zero(kWords), some + base());
-    store_codes(sums, codes);
+    codes = unpack(block + shape.offsets_start, shape.width);
+    for (Words& some : codes) some = hn::IfThenElseZero(some != hn::Zero(kWords), some + base());
   } else if (shape.kind == BlockShape::kDry) {
-    store_codes(dry_codes(), codes);
+    codes = dry_codes();
   } else if (shape.kind == BlockShape::kWholeCodes) {
-    std::memcpy(codes, block + 1, kLargestBlock - 1);
+    for (size_t v = 0; v < kVectors; ++v) codes[v] = load_words(block + 1 + v * sizeof(Words));
   } else {
     return false;
   }

@@ -153,7 +153,10 @@ class BlockCounter final : public Counter {
     if (old_bytes_.empty()) return {};
     const auto* in = reinterpret_cast<const uint8_t*>(old_bytes_.data());
     const uint8_t* const end = in + old_bytes_.size();
-    bool fits = get_block(in, end, old_.low.data()) && get_block(in, end, old_.length.data());
+    Codes low = dry_codes(), length = dry_codes();
+    bool fits = get_block(in, end, low) && get_block(in, end, length);
+    store_codes(low, old_.low.data());
+    store_codes(length, old_.length.data());
     for (uint32_t lane = 0; lane < kBlockCells; ++lane) {
       const Code own = old_.length[lane];
       fits &= (own >= 0) & (own <= kLongestWindow) & (old_.low[lane] + own - 1 <= INT32_MAX);

@@ -19,7 +19,7 @@ StripCodes StripFormat::codes(const History& history, size_t run, uint32_t step,
 void refuse_blocks(size_t run) { throw CorruptBatch(run, "a strip's blocks do not fit it"); }
 
 LaterRuns::LaterRuns(const History& history, StepSet steps, const StripFormat& format)
-    : runs(history.wet.size()), cursors(runs) {
+    : runs(history.wet.size()), cursors(runs * std::bit_width(steps.to_ulong())) {
   const uint32_t end_step = std::bit_width(steps.to_ulong());
   ByStep<size_t> kept_cells{};
   for (uint32_t step = 0; step < end_step && runs > 0; ++step)
@@ -35,7 +35,7 @@ LaterRuns::LaterRuns(const History& history, StepSet steps, const StripFormat& f
       const StripCodes codes = format.codes(history, run, step, kept_cells[step]);
       is_built_on = codes.has_changes;
       const auto* const blocks = reinterpret_cast<const uint8_t*>(codes.blocks.data());
-      cursors[run][step] = {blocks, blocks + codes.blocks.size()};
+      cursors[step * runs + run] = {blocks, blocks + codes.blocks.size()};
       for (size_t i = 0; steps[step] && i < codes.escape_count(); ++i)
         escapes[step].push_back({codes.escape(i), run});
     }
@@ -47,7 +47,8 @@ LaterRuns::LaterRuns(const History& history, StepSet steps, const StripFormat& f
 void LaterRuns::skip(uint32_t blocks) {
   for (size_t run = 0; run < runs; ++run) {
     for (uint32_t block = 0; block < blocks; ++block) {
-      for (Cursor& cursor : cursors[run]) {
+      for (size_t index = run; index < cursors.size(); index += runs) {
+        Cursor& cursor = cursors[index];
         if (!cursor.at) continue;
         const size_t size = kBlockShapes[*cursor.at].bytes;
         if (size - 1 >= static_cast<size_t>(cursor.end - cursor.at)) refuse_blocks(run);

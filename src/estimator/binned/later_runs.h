@@ -39,7 +39,7 @@ struct LaterRuns {
   void skip(uint32_t blocks);
 
   size_t runs;
-  std::vector<ByStep<Cursor>> cursors;      // for each run; null where it is dry, or is not needed
+  std::vector<Cursor> cursors;              // [step][run]; null where it is dry, or is not needed
   ByStep<std::vector<RunsEscape>> escapes;  // by block, and then by run
 };
 

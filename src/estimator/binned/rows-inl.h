@@ -29,6 +29,28 @@ class Scratch {
   Buffer buffer_;
 };
 
+// Finds the extremes of wet codes in half the operations that AVX2 otherwise needs, but only if no
+// code is negative. A lane that has a negative one ends with INT32_MAX as its greatest.
+struct PositiveExtremes {
+  static HWY_INLINE PositiveExtremes of_none() {
+    return {hn::Set(kWords, INT32_MAX - 1), hn::Zero(kWords)};
+  }
+
+  // Without its sign, one less than a dry code is the greatest of all numbers.
+  HWY_INLINE void add_wet(Words codes) {
+    below_least = hn::Min(below_least, codes - hn::Set(kWords, 1));
+    most = hn::Max(most, codes);
+  }
+
+  HWY_INLINE explicit operator Extremes() const {
+    const Ints capped = hn::BitCast(kInts, hn::Min(most, hn::Set(kWords, INT32_MAX)));
+    return {hn::BitCast(kInts, below_least + hn::Set(kWords, 1)),
+            hn::IfThenElse(capped == hn::Zero(kInts), hn::Set(kInts, INT32_MIN), capped)};
+  }
+
+  Words below_least, most;
+};
+
 HWY_INLINE Ranges ranges_of(const std::array<Extremes, kVectors>& extremes) {
   Ranges ranges;
   for (size_t v = 0; v < kVectors; ++v) {
@@ -100,49 +122,71 @@ class Rows {
   // a long log's rows would outgrow the second cache (journal/binned-write-path.md).
   static constexpr uint32_t kBlocksAtOnce = 4;
 
-  HWY_NOINLINE void decode(uint32_t blocks, uint32_t first_step, uint32_t end_step) {
+  void decode(uint32_t blocks, uint32_t first_step, uint32_t end_step) {
+    if (blocks == kBlocksAtOnce) return decode<kBlocksAtOnce>(rows_, first_step, end_step);
+    for (uint32_t block = 0; block < blocks; ++block)
+      decode<1>(rows_ + block * pitch_, first_step, end_step);
+  }
+
+  // A run's codes stay in registers from the first step to the last.
+  template <size_t kBlocks>
+  HWY_NOINLINE void decode(ByLane<int32_t>* rows, uint32_t first_step, uint32_t end_step) {
     const size_t runs = later_.runs, pitch = pitch_;
-    for (size_t run = 0; run < runs; ++run) {
-      ByStep<LaterRuns::Cursor>& cursors = later_.cursors[run];
-      ByLane<int32_t>*const first = rows_ + run, *const end = first + blocks * pitch;
+    LaterRuns::Cursor* cursors = later_.cursors.data();
+    for (size_t run = 0; run < runs; ++run, ++cursors, ++rows) {
+      const size_t ahead = run + kRunsAhead < runs ? kRunsAhead : 0;
       // If a step is dry or is not needed, then no step before it is needed for this one.
       uint32_t step = end_step;
-      while (step > first_step && cursors[step - 1].at) --step;
-      if (step == 0 || step > first_step) {
-        for (ByLane<int32_t>* row = first; row != end; row += pitch)
-          store_codes(dry_codes(), row->data());
-      }
+      while (step > first_step && cursors[(step - 1) * runs].at) --step;
+      const bool begins_dry = step == 0 || step > first_step;
+      std::array<Codes, kBlocks> blocks;
+      for (size_t i = 0; i < kBlocks; ++i)
+        blocks[i] = begins_dry ? dry_codes() : load_codes(rows[i * pitch].data());
       for (; step < end_step; ++step) {
-        const uint8_t *at = cursors[step].at, *const end_of_codes = cursors[step].end;
-        for (ByLane<int32_t>* row = first; row != end; row += pitch) {
-          if (!get_block(at, end_of_codes, row->data())) refuse_blocks(run);
+        LaterRuns::Cursor* const cursor = cursors + step * runs;
+        const uint8_t *at = cursor->at, *const end = cursor->end;
+#pragma GCC unroll 8
+        for (Codes& codes : blocks) {
+          if (!get_block(at, end, codes)) refuse_blocks(run);
         }
-        const size_t bytes = at - std::exchange(cursors[step].at, at);
-        if (run + kRunsAhead < runs) prefetch(later_.cursors[run + kRunsAhead][step].at, bytes);
+        prefetch(cursor[ahead].at, at - std::exchange(cursor->at, at));
       }
+      for (size_t i = 0; i < kBlocks; ++i) store_codes(blocks[i], rows[i * pitch].data());
     }
   }
 
   // There are more streams than the processor follows by itself. A run's blocks are taken to be
   // about as long as another's, and each is loaded with the line that follows it.
-  static constexpr size_t kRunsAhead = 4;
+  static constexpr size_t kRunsAhead = 8;
   static HWY_INLINE void prefetch(const uint8_t* codes, size_t bytes) {
     if (!codes) return;
-    for (size_t line = 0; line < 4; ++line) __builtin_prefetch(codes + line * kCacheLine);
-    for (size_t at = 4 * kCacheLine; at < bytes + 2 * kCacheLine; at += kCacheLine)
+    for (size_t line = 0; line < 3; ++line) __builtin_prefetch(codes + line * kCacheLine);
+    for (size_t at = 3 * kCacheLine; at < bytes + 2 * kCacheLine; at += kCacheLine)
       __builtin_prefetch(codes + at);
   }
 
+  void survey(const ByLane<int32_t>* rows) {
+    if (!has_negative_codes_) {
+      survey<PositiveExtremes>(rows);
+      has_negative_codes_ =
+          std::ranges::any_of(codes_.ranges.most, [](int32_t most) { return most == INT32_MAX; });
+    }
+    if (has_negative_codes_) survey<Extremes>(rows);
+  }
+
+  template <class Found>
   HWY_NOINLINE void survey(const ByLane<int32_t>* rows) {
-    std::array<Extremes, kVectors> extremes;
-    for (Extremes& some : extremes) some = Extremes::of_none();
+    std::array<Found, kVectors> found;
+    for (Found& some : found) some = Found::of_none();
     uint32_t* wet = wet_.data();
     for (size_t run = 0, runs = later_.runs; run < runs; ++run) {
       const Codes codes = load_codes(rows[run].data());
-      for (size_t v = 0; v < kVectors; ++v) extremes[v].add_wet(codes[v]);
+      for (size_t v = 0; v < kVectors; ++v) found[v].add_wet(codes[v]);
       *wet = run;
       wet += !are_dry(codes);
     }
+    std::array<Extremes, kVectors> extremes;
+    for (size_t v = 0; v < kVectors; ++v) extremes[v] = static_cast<Extremes>(found[v]);
     codes_.rows = rows;
     codes_.wet = {wet_.data(), wet};
     codes_.ranges = ranges_of(extremes);
@@ -165,6 +209,7 @@ class Rows {
   ByLane<int32_t>* rows_;  // [block][run]
   std::vector<uint32_t> wet_;
   NewCodes codes_;
+  bool has_negative_codes_ = false;  // in any block so far
 };
 
 }  // namespace quorra::estimator::binned::HWY_NAMESPACE
