@@ -133,6 +133,44 @@ TEST(Parts, AreRefusedForAnotherShard) {
     EXPECT_THROW(codec->check({0, cells, 0}, part), CorruptData) << cells;
 }
 
+// Strips are checked in groups, and a walk that overruns one strip goes on into the next.
+TEST(Parts, AreRefusedWhicheverOfTheirStripsHasBadBlocks) {
+  const auto codec = make_part_codec(kDepth);
+  const auto dry_but = [](size_t size, size_t place = 0, uint8_t head = kAllDry) {
+    Bytes blocks(size);
+    blocks[place] = std::byte{head};
+    return blocks;
+  };
+  constexpr uint8_t kUnknown = kWhole + 1;
+  const Bytes good = dry_but(kStripBlocks);
+  const std::vector<Bytes> bad = {
+      {},
+      dry_but(kStripBlocks - 1),
+      dry_but(kStripBlocks + 1),
+      dry_but(kStripBlocks, kStripBlocks - 1, kWhole),
+      dry_but(kStripBlocks, 7, kChanges),
+      dry_but(kStripBlocks, kStripBlocks - 1, kUnknown),
+      dry_but(kStripBlocks + kStripBlocks * kLargestBlock, kStripBlocks - 1, kUnknown)};
+  for (uint32_t strips = 1; strips <= 23; ++strips) {
+    const auto check_with = [&](uint32_t chosen, const Bytes& blocks) {
+      Bytes part;
+      for (uint32_t strip = 0; strip < strips; ++strip) {
+        const size_t kept = kept_cells_of(kDepth).in({strip * kStripCells, kStripCells, 1}).size();
+        Bytes codes = dry_but(1 + kept * value_bytes(kDepth.precision), 0, kInBlocks);
+        std::ranges::copy(strip == chosen ? blocks : good, std::back_inserter(codes));
+        put_number(0, part);
+        put_sized(codes, part);
+      }
+      codec->check({0, strips * kStripCells, 1}, part);
+    };
+    EXPECT_NO_THROW(check_with(0, good));
+    for (uint32_t strip = 0; strip < strips; ++strip) {
+      for (const Bytes& blocks : bad)
+        EXPECT_THROW(check_with(strip, blocks), CorruptData) << strip << " of " << strips;
+    }
+  }
+}
+
 // Every cell has a code of its own, some are escapes, and some are gauges.
 CodedStudy awkward_study(Precision precision) {
   Spec spec{.error = {0.01}, .precision = precision};
