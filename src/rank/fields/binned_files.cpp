@@ -32,6 +32,15 @@ uint32_t windows_of(const estimator::Slab& slab) {
 
 size_t number_bytes(size_t number) { return (std::bit_width(number | 1) + 6) / 7; }  // in LEB128
 
+// Brings bytes from memory into the cache, with many lines on their way at once. It really loads
+// them, since long bursts of prefetches did little on an EPYC (journal/binned-write-path.md).
+void load_into_cache(ByteView bytes) {
+  const auto* const first = reinterpret_cast<const volatile char*>(bytes.data());
+  for (size_t at = 0; at < bytes.size(); at += kCacheLine) {
+    [[maybe_unused]] const char loaded = first[at];
+  }
+}
+
 // One strip's codes at one layer of one run.
 struct Codes {
   uint32_t strip, run, layer;
@@ -46,11 +55,12 @@ std::span<const Codes> sort_by_strip(std::span<const RunValues> runs,
   std::vector<size_t> starts(strips + 1);
   found.clear();
   for (uint32_t run = 0; run < runs.size(); ++run) {
+    // Each strip's size leads to the next, so the walk would wait for memory at every one.
+    for (const SlabIndex slab : slabs) runs[run].run->prefetch(runs[run].place, slab);
+    for (const SlabIndex slab : slabs) __builtin_prefetch(runs[run].part(slab).data());
+    for (const SlabIndex slab : slabs) load_into_cache(runs[run].part(slab));
     for (uint32_t layer = 0; layer < slabs.size(); ++layer) {
-      const ByteView part = runs[run].part(slabs[layer]);
-      // Each strip's size leads to the next, so the walk would wait for memory at every one.
-      for (size_t at = 0; at < part.size(); at += kCacheLine) __builtin_prefetch(&part[at], 0, 2);
-      binned::for_each_strip(part, [&](uint64_t strip, ByteView codes) {
+      binned::for_each_strip(runs[run].part(slabs[layer]), [&](uint64_t strip, ByteView codes) {
         QUORRA_CHECK(strip < strips);  // parts are checked as they arrive
         found.push_back({static_cast<uint32_t>(strip), run, layer, codes});
         ++starts[strip + 1];
