@@ -41,12 +41,19 @@ size_t place_of(uint32_t window, std::span<const uint32_t> windows, size_t from)
   return std::ranges::lower_bound(windows.subspan(from), window) - windows.begin();
 }
 
-// The disk has put them in memory, and they are too short for the processor to see them coming.
-// GCC would drop a call of this, as having no effect.
-[[gnu::always_inline]] inline void prefetch(ByteView bytes) {
-  constexpr size_t kMost = 4 << 10;
-  for (size_t at = 0; at < std::min(bytes.size(), kMost); at += kCacheLine)
-    __builtin_prefetch(&bytes[at], 0, 2);
+// The disk has put the pieces in memory, and each is too short for the processor to see it coming.
+// This fetches one that is near, and finds the pages of one that is further ahead. GCC would drop a
+// call of it, as having no effect.
+[[gnu::always_inline]] inline void prefetch(std::span<const WindowScan::Piece> coming) {
+  constexpr size_t kNear = 2, kFar = 8, kMost = 4 << 10;
+  if (coming.size() > kFar) {
+    const ByteView far = coming[kFar].contents;
+    __builtin_prefetch(far.data());
+    __builtin_prefetch(far.data() + far.size());
+  }
+  const ByteView near = coming.size() > kNear ? coming[kNear].contents : ByteView();
+  for (size_t at = 0; at < std::min(near.size(), kMost); at += kCacheLine)
+    __builtin_prefetch(&near[at]);
 }
 
 }  // namespace
@@ -204,7 +211,7 @@ std::span<const WindowScan::Piece> WindowScan::next(
   const uint32_t window = windows_[next_];
   const std::span<Piece> pieces = pieces_[next_++ - batch_start_];
   for (size_t i = 0; i < pieces.size(); ++i) {
-    if (i + 1 < pieces.size()) prefetch(pieces[i + 1].contents);
+    prefetch(pieces.subspan(i));
     auto& [block, contents, checksum] = pieces[i];
     const Section section{static_cast<uint32_t>(contents.size()), checksum};
     blaming(*block->segment, [&section, stored = contents] { section.verify(stored); });
