@@ -14,9 +14,9 @@ constexpr size_t kHugePage = 2 << 20;
 // Some stretches of idle pages are always too short to be of use: in a rank, 3 to 5% of the pool.
 // Unmapping one splits a huge page, and leaves a hole for ever (journal/rank-memory.md).
 constexpr size_t kBytesPerByteOfSlack = 26;
-// A pool with this much slack cuts its smaller buffers from huge pages too. They cost more to get
-// and less to use, which pays in a large pool that lasts (journal/by-the-second.md).
-constexpr size_t kStretch = kLeastBufferSlack;
+// A pool cuts its smaller buffers from stretches of huge pages too, if its slack allows. They cost
+// more to get and less to use, which pays in a pool that lasts (journal/by-the-second.md).
+constexpr size_t kLongestStretch = kLeastBufferSlack;
 
 void unmap(const std::vector<MutableBytes>& blocks) {
   for (MutableBytes block : blocks) {
@@ -28,11 +28,19 @@ void unmap(const std::vector<MutableBytes>& blocks) {
 }
 
 std::byte* map_pages(size_t size) {
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) return nullptr;
+  // A huge page must be aligned to its size, which kernels before 6.7 do not see to.
+  const size_t extra = size % kHugePage == 0 ? kHugePage : 0;
+  void* const mapped =
+      mmap(nullptr, size + extra, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped == MAP_FAILED) return nullptr;
+  // The highest place adjoins the last mapping, so that the two can be joined.
+  const size_t before = extra == 0 ? 0 : extra - reinterpret_cast<uintptr_t>(mapped) % kHugePage;
+  std::byte* const memory = static_cast<std::byte*>(mapped) + before;
+  if (before > 0) munmap(mapped, before);
+  if (before < extra) munmap(memory + size, extra - before);
   // Small pages come more cheaply all at once than one fault at a time.
   madvise(memory, size, size >= kHugePage ? MADV_HUGEPAGE : MADV_POPULATE_WRITE);
-  return static_cast<std::byte*>(memory);
+  return memory;
 }
 
 }  // namespace
@@ -51,7 +59,7 @@ std::byte* Pool::take(size_t size) {
   if (std::byte* const block = take_idle(size)) return block;
   join_returned();
   if (std::byte* const block = take_idle(size)) return block;
-  const size_t spare = size < kHugePage && slack() >= kStretch ? kStretch - size : 0;
+  const size_t spare = size < kHugePage ? std::max(stretch(), size) - size : 0;
   const std::vector<MutableBytes> surplus = trim(peak_ + slack() - used_ - spare);
   lock.unlock();
   unmap(surplus);
@@ -98,6 +106,12 @@ size_t Pool::slack() const {
                    std::max(kLeastBufferSlack + peak_ / 64, peak_ / kBytesPerByteOfSlack),
                    headroom}) /
          page_bytes() * page_bytes();
+}
+
+// Only a server's pool has a ceiling. Any other may be short-lived, unless it is large.
+size_t Pool::stretch() const {
+  const size_t grain = ceiling_ < SIZE_MAX ? kHugePage : kLongestStretch;
+  return std::min(slack() / grain * grain, kLongestStretch);
 }
 
 // The longest stretches go first, which splits the fewest huge pages.

@@ -23,6 +23,8 @@ class Pool {
 
  private:
   size_t slack() const;
+  // How much to map at once for small buffers, or 0 if each gets pages of its own.
+  size_t stretch() const;
   std::byte* take_idle(size_t size);
   void join_returned();
   // Takes idle pages off the books until at most `keep` bytes are left, and returns them.

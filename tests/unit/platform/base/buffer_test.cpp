@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <random>
+#include <set>
 #include <utility>
 
 #include "platform/base/bytes.h"
@@ -64,6 +65,19 @@ TEST_F(BufferPool, NeverGivesTheSameBytesToTwoBuffers) {
     buffer = Buffer::allocate(random() % (kMegabyte >> turn % 4));
     std::fill_n(buffer.data(), buffer.size(), std::byte(index));
   }
+}
+
+TEST_F(BufferPool, OfAServerCutsSmallBuffersFromWholeHugePages) {
+  constexpr size_t kHugePage = 2 * kMegabyte, kSmall = kHugePage / 16;
+  set_buffer_ceiling(1024 * kMegabyte);
+  const Buffer large = Buffer::allocate(17 * kMegabyte);
+  std::vector<Buffer> small(16);
+  std::set<uintptr_t> pages;
+  for (Buffer& buffer : small) {
+    buffer = Buffer::allocate(kSmall);
+    pages.insert(reinterpret_cast<uintptr_t>(buffer.data()) / kHugePage);
+  }
+  EXPECT_EQ(pages.size(), 1);
 }
 
 // Leaves a hundred separate megabytes idle, and counts how many survive a request that none fits.
