@@ -155,7 +155,8 @@ TEST(Parts, AreRefusedWhicheverOfTheirStripsHasBadBlocks) {
     const auto check_with = [&](uint32_t chosen, const Bytes& blocks) {
       Bytes part;
       for (uint32_t strip = 0; strip < strips; ++strip) {
-        const size_t kept = kept_cells_of(kDepth).in({strip * kStripCells, kStripCells, 1}).size();
+        const size_t kept =
+            kept_cells_of(kDepth).in({uint64_t{strip} * kStripCells, kStripCells, 1}).size();
         Bytes codes = dry_but(1 + kept * value_bytes(kDepth.precision), 0, kInBlocks);
         std::ranges::copy(strip == chosen ? blocks : good, std::back_inserter(codes));
         put_number(0, part);
