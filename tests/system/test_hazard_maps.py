@@ -8,7 +8,7 @@ import pytest
 from osgeo import gdal
 
 import quorra
-from quorra import _live
+from quorra import _fetching
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster
 from support.exports import export
 from support.given_values import ONE_RANK, WAITING_ECHO, csv, saved, send_runs
@@ -68,8 +68,8 @@ def test_no_reader_is_given_a_map_of_earlier_weights(
     cluster.up()
     (cluster.home / "rates.csv").unlink()
 
-    for bulk_bytes in (_live._BULK_BYTES, 0):  # through the leader, and straight from the ranks
-        monkeypatch.setattr(_live, "_BULK_BYTES", bulk_bytes)
+    for bulk_bytes in (_fetching._BULK_BYTES, 0):  # through the leader, and from the ranks
+        monkeypatch.setattr(_fetching, "_BULK_BYTES", bulk_bytes)
         with pytest.raises(quorra.Expired, match="weights have been changed"):
             before.depth_level.load()
         now = quorra.open(cluster.dir).depth_level.sel(weights="wetter", return_period=10)

@@ -135,7 +135,7 @@ def test_reversed_and_transposed_selections_match_whether_or_not_the_study_runs(
 def test_exports_and_large_reads_bypass_the_coordinator_and_a_frozen_rank(
     make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("quorra._live._BULK_BYTES", 1)
+    monkeypatch.setattr("quorra._fetching._BULK_BYTES", 1)
     cluster = make_cluster({"server": {"ranks": 3}}).up()
     play(cluster, [5, 2])
     earlier = quorra.open(cluster.dir)

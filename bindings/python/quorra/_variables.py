@@ -115,6 +115,10 @@ FROM_BELOW = {
 IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd", "level"}
 
 
+def attrs_of(meaning: str, units: str = "") -> dict[str, str]:
+    return {"long_name": meaning, "units": units} if units else {"long_name": meaning}
+
+
 def companions_of(suffix: str, listed: list[tuple[str, str, str, str]]) -> list[tuple[str, str]]:
     """The statistic and the plane of each variable that one pass of the ranks finds with it."""
 
