@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <future>
-#include <set>
 
 #include "api/client/access.h"
 #include "api/client/definition.h"
@@ -14,6 +13,7 @@
 #include "api/export/flat_maps.h"
 #include "api/export/gauges.h"
 #include "api/export/hdf5.h"
+#include "api/export/planning.h"
 #include "api/export/questions/answer.h"
 #include "api/export/questions/run_survey.h"
 #include "api/service/basis.h"
@@ -29,82 +29,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Raise it whenever the same study would be exported with other values, variables or labels. Every
-// older maps.nc is then out of date.
-constexpr std::string_view kContentsVersion = "v5-";
 constexpr uint64_t kBestDeflation = 200;  // of maps that are dry everywhere
-
-// HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
-// lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
-// And NetCDF would read settings from the current folder, where a stranger may have left a pipe.
-void guard_against_strangers() {
-  ::setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1);
-  ::setenv("NCRCENV_IGNORE", "1", 1);
-}
 
 // It differs once the file has been replaced.
 fs::file_time_type version_of(const fs::path& file) {
   std::error_code absent;
   return fs::last_write_time(reach(file), absent);
-}
-
-struct Format {
-  decltype(&create_netcdf) create;
-  bool flat = true;  // see flat_maps.h
-
-  bool has_maps() const { return create != create_csv; }
-  bool is_xdmf() const { return create == create_xdmf_arrays; }
-  bool has_one_place() const { return flat && create != create_html; }
-  fs::path arrays_of(fs::path file) const {
-    return is_xdmf() ? file.replace_extension(".h5") : file;
-  }
-};
-
-Format format_of(const ExportOptions& options) {
-  const fs::path type = options.file.extension();
-  if (type == ".nc") return {options.for_gis ? create_gis_netcdf : create_netcdf, options.for_gis};
-  if (type == ".tif" || type == ".tiff") return {create_geotiff};
-  if (type == ".csv") return {create_csv, false};
-  if (type == ".gpkg") return {create_geopackage};
-  if (type == ".html") return {create_html};
-  if (type == ".xmf" || type == ".xdmf") return {create_xdmf_arrays};
-  throw UserError(
-      fmt::format("cannot tell which format {} should have.\n  End its name in .nc for NetCDF, "
-                  "in .tif for GeoTIFF, in .gpkg for outlines, in .csv for the gauges, in .html "
-                  "for a browser, or in .xmf "
-                  "for ParaView.",
-                  options.file.string()));
-}
-
-void cut_down_to_step(study::FieldSpec& field, uint32_t step) {
-  if (field.steps == 1) return;
-  if (step >= field.steps) {
-    throw UserError(fmt::format("the steps of {} are 0 to {}, so nothing was exported.", field.name,
-                                field.steps - 1));
-  }
-  field.steps = 1;
-  if (field.time) field.time = {.start = field.time->at(step), .units = field.time->units};
-}
-
-std::vector<study::FieldSpec> choose_fields(const study::Study& study,
-                                            const std::vector<std::string>& names) {
-  for (const std::string& name : names) {
-    if (std::ranges::count(study.fields, name, &study::FieldSpec::name) == 0) {
-      throw UserError(fmt::format("the study has no field '{}', so nothing was exported.", name));
-    }
-  }
-  std::vector<study::FieldSpec> fields = study.fields;
-  std::erase_if(fields, [&](const study::FieldSpec& field) {
-    return !names.empty() && std::ranges::count(names, field.name) == 0;
-  });
-  return fields;
-}
-
-std::vector<double> ascending(const std::vector<double>& values,
-                              const std::vector<double>& more = {}) {
-  std::set<double> distinct(values.begin(), values.end());
-  distinct.insert(more.begin(), more.end());
-  return {distinct.begin(), distinct.end()};
 }
 
 std::optional<study::Mesh> load_mesh(const study::Study& study, uint32_t place, bool needed) try {
@@ -129,29 +59,6 @@ study::ParameterTable parameters_of(const std::vector<RunId>& runs, const study:
   return table;
 }
 
-uint64_t map_bytes(const Contents& contents) {
-  uint64_t bytes = 0;
-  if (!contents.only_maps.empty()) {
-    for (const FlatMap& map : flat_maps(contents))
-      bytes += estimator::value_bytes(map.field.precision) * map.field.steps *
-               contents.study.place_of(map.field).cells;
-    return bytes;
-  }
-  for (const study::FieldSpec& field : contents.fields) {
-    bytes += estimator::value_bytes(field.precision) *
-             (field.keep_values ? contents.manifest.size() : 0) *
-             contents.study.place_of(field).cells * field.steps;
-    bytes += estimator::value_bytes(field.precision) *
-             (contents.gauge_values ? contents.manifest.size() : 0) * field.gauges.size() *
-             field.steps;
-    for (const Variable& variable : kVariables) {
-      bytes += estimator::value_bytes(field.precision) * contents.count(field, variable) *
-               contents.study.place_of(field).cells * field.steps;
-    }
-  }
-  return bytes;
-}
-
 // Whoever exports one map does not see missing_rate beside it.
 void warn_of_missing_rate(const Contents& contents) {
   const auto has_rates = [&](const study::FieldSpec& field) {
@@ -166,102 +73,6 @@ void warn_of_missing_rate(const Contents& contents) {
         "may be too mild. The maps *_level_upper or *_level_lower allow for them.\n",
         most);
   }
-}
-
-// For a mesh that has only nodes, since XDMF needs cells.
-void add_vertices(study::Mesh& mesh) {
-  for (uint32_t node = 0; node < mesh.points.size() / 3; ++node) {
-    mesh.types.push_back(study::kVertex);
-    mesh.connectivity.push_back(node);
-    mesh.offsets.push_back(node + 1);
-  }
-}
-
-void keep_fields_with_gauges(Contents& contents) {
-  const size_t others =
-      std::erase_if(contents.fields, [](const auto& field) { return field.gauges.empty(); });
-  if (contents.fields.empty() || (others > 0 && !contents.options.fields.empty())) {
-    throw UserError(
-        "a CSV file holds only fields that have gauges, so nothing was exported.\n  Choose others "
-        "with --field. Python reads any cell's percentiles.");
-  }
-}
-
-// Empty unless the file is sound and whole.
-MapsIdentity identity_in_maps_file(const study::StudyDirectory& directory) {
-  guard_against_strangers();
-  calm_hdf5();
-  const fs::path file = maps_file(directory);
-  return has_sound_seal(file) ? netcdf_identity(file) : MapsIdentity();
-}
-
-// How `made_from` begins: with all of the study that an edit can make untrue in its maps.
-std::string meaning_of(const study::Study& study) {
-  Bytes meaning = encode(study.source_times);
-  Encoder(meaning).put(basis_of(study).dump());
-  for (const study::FieldSpec& field : study.fields) Encoder(meaning).put(field.units);
-  return fmt::format("{}{:016x}-", kContentsVersion, checksum(meaning));
-}
-
-// What the maps come from: a study, a question about one, or an archive.
-struct MapSource {
-  const study::Study& whole;
-  const study::Layout& layout;
-  std::function<std::optional<study::Mesh>(uint32_t place, bool needed)> mesh;
-  bool is_answer = false, is_for_maps_file = false, names_runs = false, has_total_indices = false;
-};
-
-// All that does not depend on the epoch.
-Contents plan_contents(const MapSource& source, const WindowedStudy& part,
-                       const ExportOptions& options, const Format& format) {
-  const bool answer = source.is_answer;
-  const study::Study& study = part.study;
-  Contents contents = {.study = study,
-                       .windows = part.windows,
-                       .whole_study = source.whole,
-                       .layout = source.layout,
-                       .options = options,
-                       .fields = answer ? study.fields : choose_fields(study, options.fields),
-                       .percentiles = options.percentiles.empty() ? study.estimator.percentiles
-                                                                  : ascending(options.percentiles),
-                       .thresholds = ascending(study.estimator.thresholds, options.thresholds),
-                       .only_step = options.step};
-  contents.has_total_indices = source.has_total_indices || options.question.saltelli;
-  contents.names_runs = source.names_runs || options.question.which_run ||
-                        std::ranges::any_of(options.maps, [](const std::string& map) {
-                          return map.ends_with("_run");
-                        });
-  for (study::FieldSpec& field : contents.fields) {
-    field.thresholds = ascending(field.thresholds, options.thresholds);
-    field.sampling_error |= options.sampling_error;
-    // A file has the dry values too, for which no disk was planned. So only a named one has many.
-    constexpr double kMostUnaskedBytes = 10e9;
-    const double values = double(study.place_of(field).cells) * field.steps * study.runs.count;
-    const bool too_many = values * double(value_bytes(field.precision)) > kMostUnaskedBytes &&
-                          source.is_for_maps_file;
-    field.keep_values &= !format.flat && !options.without_values && !too_many;
-  }
-  contents.gauge_values =
-      format.has_maps() ? !format.flat && !options.without_values : options.each_run;
-  contents.gauge_values &= !answer;
-  if (!format.has_maps() && !answer) keep_fields_with_gauges(contents);
-  if (format.flat) choose_maps(contents, options.maps);
-  for (study::FieldSpec& field : contents.fields) {
-    if (options.step) cut_down_to_step(field, *options.step);
-  }
-  if (format.has_one_place())
-    keep_fields_that_share_axes(contents, !options.fields.empty() || !options.maps.empty());
-  contents.meshes.resize(study.places.size());
-  for (uint32_t place = 0;
-       place < study.places.size() && format.has_maps() && !options.only_nearest; ++place) {
-    const bool has_fields = std::ranges::count(contents.fields, place, &study::Field::place) > 0;
-    if (format.flat ? !has_fields : !contents.has_place(place)) continue;
-    std::optional<study::Mesh>& mesh = contents.meshes[place];
-    mesh = source.mesh(place, format.flat);
-    if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
-    if (format.is_xdmf() && mesh->types.empty()) add_vertices(*mesh);
-  }
-  return contents;
 }
 
 std::string fetch_sensitivity_warning(ApiClient& client, const Contents& contents) {
@@ -497,49 +308,6 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
 
 }  // namespace
 
-void check_options(const ExportOptions& options) {
-  const Format format = format_of(options);
-  const auto refuse_if = [](bool is_wrong, const char* why) {
-    if (is_wrong) throw UserError(why);
-  };
-  refuse_if(!format.flat && !options.maps.empty(),
-            "--map needs a file in which each map has its own name.\n  Add --gis, or choose with "
-            "--field and --percentile.");
-  refuse_if(options.resolution && format.create != create_geotiff,
-            "--resolution is for a GeoTIFF.\n  End the file's name in .tif.");
-  refuse_if(format.is_xdmf() && options.file.filename().string().find(':') != std::string::npos,
-            "XDMF's readers cut a file's name at a colon.\n  Choose a name without one.");
-  const Question& question = options.question;
-  refuse_if(
-      format.flat && question.has_features(),
-      "--at and --gauge make a table.\n  End the file's name in .csv, or in .nc without --gis.");
-  refuse_if(!question.data.empty() && question.expressions.empty() && question.totals.empty(),
-            "--data is for an expression.\n  Use its name in --expression or --total.");
-  refuse_if(options.each_run && options.without_values,
-            "--each-run and --without-values contradict each other.");
-  refuse_if(options.each_run && (question.empty() ? format.has_maps() : format.flat),
-            "--each-run is for the gauges.\n  End the file's name in .csv.");
-  const std::vector<double>& window = options.window;
-  refuse_if(
-      !window.empty() && !(window.size() == 4 && window[0] <= window[2] && window[1] <= window[3]),
-      "--window takes four numbers: the least x and y, and then the greatest.\n  An example "
-      "is --window 3000,500,4000,1500.");
-  refuse_if(!window.empty() && (question.has_features() || !question.totals.empty()),
-            "--window is for maps.\n  For a total over part of the mesh, give --at a polygon.");
-  refuse_if(!window.empty() && !format.has_maps(),
-            "--window is for maps, and a CSV file has only the gauges.\n  Leave it out.");
-  const double resolution = options.resolution.value_or(1);
-  refuse_if(!(resolution > 0 && std::isfinite(resolution)),
-            "--resolution must be a positive number: the width of a pixel.");
-  const bool are_outlines = format.create == create_geopackage;
-  refuse_if(!are_outlines && !options.levels.empty(),
-            "--above is for outlines.\n  End the file's name in .gpkg, or use --exceed.");
-  refuse_if(are_outlines && (options.levels.empty() || options.maps.empty()),
-            "outlines need a map and a level.\n  Give both, as in --map peak_p95 --above 0.3.");
-  refuse_if(std::ranges::any_of(options.levels, [](double level) { return !std::isfinite(level); }),
-            "--above takes only finite numbers.");
-}
-
 Exported export_maps(const study::StudyDirectory& directory, const ExportOptions& options) try {
   if (!options.window.empty() && is_maps_file(options.file, directory))
     throw UserError("the study's own maps.nc holds every cell.\n  Give --window another file.");
@@ -601,36 +369,6 @@ Exported export_archive(const fs::path& archive, const ExportOptions& options) t
 } catch (const std::runtime_error& error) {
   throw UserError(fmt::format("cannot write {} from {}: {}\n  No file was changed.",
                               options.file.string(), archive.string(), error.what()));
-}
-
-bool is_maps_file(const fs::path& file, const study::StudyDirectory& directory) {
-  return fs::weakly_canonical(file) == fs::weakly_canonical(maps_file(directory));
-}
-
-MapsIdentity identity_of_maps(const study::StudyDirectory& directory, const study::Study& study,
-                              const RunSummary& summary, const std::string& bookmark) {
-  Bytes sources = encode(summary);
-  for (const std::string& text : {directory.id(), study::digest_of(study)})
-    Encoder(sources).put(text);
-  for (const study::PlaceSpec& place : study.places) {  // a damaged copy gives no positions
-    if (place.mesh && !place.mesh->is_grid())
-      Encoder(sources).put(checksum(bytes_of(try_read_file(place.mesh->file).value_or(""))));
-  }
-  return {bookmark, fmt::format("{}{:016x}", meaning_of(study), checksum(sources))};
-}
-
-bool maps_file_is(const study::StudyDirectory& directory, const MapsIdentity& identity) {
-  return identity_in_maps_file(directory) == identity;
-}
-
-bool maps_file_predates(const study::StudyDirectory& directory, const study::Study& study) {
-  const std::string made_from = identity_in_maps_file(directory).made_from;
-  return made_from.starts_with(kContentsVersion) && !made_from.starts_with(meaning_of(study));
-}
-
-bool maps_file_is_of_another_release(const study::StudyDirectory& directory) {
-  const std::string made_from = identity_in_maps_file(directory).made_from;
-  return !made_from.empty() && !made_from.starts_with(kContentsVersion);
 }
 
 }  // namespace quorra::api

@@ -3,6 +3,7 @@
 #include <hdf5.h>
 
 #include <cerrno>
+#include <cstdlib>
 #include <cstring>
 #include <stdexcept>
 #include <utility>
@@ -14,6 +15,14 @@ namespace quorra::api {
 inline void calm_hdf5() {
   H5dont_atexit();
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+}
+
+// HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
+// lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
+// And NetCDF would read settings from the current folder, where a stranger may have left a pipe.
+inline void guard_against_strangers() {
+  ::setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1);
+  ::setenv("NCRCENV_IGNORE", "1", 1);
 }
 
 // An HDF5 object, open for as long as this lives.

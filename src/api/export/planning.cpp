@@ -1,0 +1,139 @@
+#include "api/export/planning.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "api/export/flat_maps.h"
+
+namespace quorra::api {
+namespace {
+
+void cut_down_to_step(study::FieldSpec& field, uint32_t step) {
+  if (field.steps == 1) return;
+  if (step >= field.steps) {
+    throw UserError(fmt::format("the steps of {} are 0 to {}, so nothing was exported.", field.name,
+                                field.steps - 1));
+  }
+  field.steps = 1;
+  if (field.time) field.time = {.start = field.time->at(step), .units = field.time->units};
+}
+
+std::vector<double> ascending(const std::vector<double>& values,
+                              const std::vector<double>& more = {}) {
+  std::set<double> distinct(values.begin(), values.end());
+  distinct.insert(more.begin(), more.end());
+  return {distinct.begin(), distinct.end()};
+}
+
+// For a mesh that has only nodes, since XDMF needs cells.
+void add_vertices(study::Mesh& mesh) {
+  for (uint32_t node = 0; node < mesh.points.size() / 3; ++node) {
+    mesh.types.push_back(study::kVertex);
+    mesh.connectivity.push_back(node);
+    mesh.offsets.push_back(node + 1);
+  }
+}
+
+void keep_fields_with_gauges(Contents& contents) {
+  const size_t others =
+      std::erase_if(contents.fields, [](const auto& field) { return field.gauges.empty(); });
+  if (contents.fields.empty() || (others > 0 && !contents.options.fields.empty())) {
+    throw UserError(
+        "a CSV file holds only fields that have gauges, so nothing was exported.\n  Choose others "
+        "with --field. Python reads any cell's percentiles.");
+  }
+}
+
+}  // namespace
+
+std::vector<study::FieldSpec> choose_fields(const study::Study& study,
+                                            const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (std::ranges::count(study.fields, name, &study::FieldSpec::name) == 0) {
+      throw UserError(fmt::format("the study has no field '{}', so nothing was exported.", name));
+    }
+  }
+  std::vector<study::FieldSpec> fields = study.fields;
+  std::erase_if(fields, [&](const study::FieldSpec& field) {
+    return !names.empty() && std::ranges::count(names, field.name) == 0;
+  });
+  return fields;
+}
+
+Contents plan_contents(const MapSource& source, const WindowedStudy& part,
+                       const ExportOptions& options, const Format& format) {
+  const bool answer = source.is_answer;
+  const study::Study& study = part.study;
+  Contents contents = {.study = study,
+                       .windows = part.windows,
+                       .whole_study = source.whole,
+                       .layout = source.layout,
+                       .options = options,
+                       .fields = answer ? study.fields : choose_fields(study, options.fields),
+                       .percentiles = options.percentiles.empty() ? study.estimator.percentiles
+                                                                  : ascending(options.percentiles),
+                       .thresholds = ascending(study.estimator.thresholds, options.thresholds),
+                       .only_step = options.step};
+  contents.has_total_indices = source.has_total_indices || options.question.saltelli;
+  contents.names_runs = source.names_runs || options.question.which_run ||
+                        std::ranges::any_of(options.maps, [](const std::string& map) {
+                          return map.ends_with("_run");
+                        });
+  for (study::FieldSpec& field : contents.fields) {
+    field.thresholds = ascending(field.thresholds, options.thresholds);
+    field.sampling_error |= options.sampling_error;
+    // A file has the dry values too, for which no disk was planned. So only a named one has many.
+    constexpr double kMostUnaskedBytes = 10e9;
+    const double values = double(study.place_of(field).cells) * field.steps * study.runs.count;
+    const bool too_many = values * double(value_bytes(field.precision)) > kMostUnaskedBytes &&
+                          source.is_for_maps_file;
+    field.keep_values &= !format.flat && !options.without_values && !too_many;
+  }
+  contents.gauge_values =
+      format.has_maps() ? !format.flat && !options.without_values : options.each_run;
+  contents.gauge_values &= !answer;
+  if (!format.has_maps() && !answer) keep_fields_with_gauges(contents);
+  if (format.flat) choose_maps(contents, options.maps);
+  for (study::FieldSpec& field : contents.fields) {
+    if (options.step) cut_down_to_step(field, *options.step);
+  }
+  if (format.has_one_place())
+    keep_fields_that_share_axes(contents, !options.fields.empty() || !options.maps.empty());
+  contents.meshes.resize(study.places.size());
+  for (uint32_t place = 0;
+       place < study.places.size() && format.has_maps() && !options.only_nearest; ++place) {
+    const bool has_fields = std::ranges::count(contents.fields, place, &study::Field::place) > 0;
+    if (format.flat ? !has_fields : !contents.has_place(place)) continue;
+    std::optional<study::Mesh>& mesh = contents.meshes[place];
+    mesh = source.mesh(place, format.flat);
+    if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
+    if (format.is_xdmf() && mesh->types.empty()) add_vertices(*mesh);
+  }
+  return contents;
+}
+
+uint64_t map_bytes(const Contents& contents) {
+  uint64_t bytes = 0;
+  if (!contents.only_maps.empty()) {
+    for (const FlatMap& map : flat_maps(contents))
+      bytes += estimator::value_bytes(map.field.precision) * map.field.steps *
+               contents.study.place_of(map.field).cells;
+    return bytes;
+  }
+  for (const study::FieldSpec& field : contents.fields) {
+    bytes += estimator::value_bytes(field.precision) *
+             (field.keep_values ? contents.manifest.size() : 0) *
+             contents.study.place_of(field).cells * field.steps;
+    bytes += estimator::value_bytes(field.precision) *
+             (contents.gauge_values ? contents.manifest.size() : 0) * field.gauges.size() *
+             field.steps;
+    for (const Variable& variable : kVariables) {
+      bytes += estimator::value_bytes(field.precision) * contents.count(field, variable) *
+               contents.study.place_of(field).cells * field.steps;
+    }
+  }
+  return bytes;
+}
+
+}  // namespace quorra::api
