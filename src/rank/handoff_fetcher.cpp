@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kAskAnotherAfter = 1s;
 constexpr Duration kRetryPause = 200ms;
+constexpr uint64_t kHandoffsRemembered = 16;  // about how many a large one counts for
 
 }  // namespace
 
@@ -22,12 +23,17 @@ void HandoffFetcher::reconcile() {
   }
   std::erase_if(fetches_, [&](const auto& fetch) { return !ordered.contains(fetch.first); });
   if (orders.empty()) return;
-  const size_t most_outstanding =
-      study::handoffs_fetched_at_once(context_.config.layout.run_bytes({0, 1}));
+  const size_t most_outstanding = study::handoffs_fetched_at_once(
+      usual_bytes_ > 0 ? usual_bytes_ : context_.config.layout.run_bytes({0, 1}));
   size_t outstanding = 0;
   for (const wire::FetchHandoff& order : orders) {
     if (!ordered.contains(order.id)) continue;
-    Fetch& fetch = fetches_[order.id];
+    const auto [entry, is_new] = fetches_.try_emplace(order.id);
+    Fetch& fetch = entry->second;
+    // Its own disk comes first. Another's answers may queue behind whole copies of shards.
+    if (const auto own = std::ranges::find(order.keepers, context_.name());
+        is_new && own != order.keepers.end())
+      fetch.turn = own - order.keepers.begin();
     if (fetch.arrived) continue;
     if (context_.loop.now() >= fetch.next_ask_at) ask(order, fetch);
     outstanding += !fetch.asked.empty();
@@ -50,6 +56,8 @@ void HandoffFetcher::ask(const wire::FetchHandoff& order, Fetch& fetch) {
 
 void HandoffFetcher::receive(const RankName& keeper, const wire::Handoff& handoff,
                              const Buffer& segment) {
+  usual_bytes_ =
+      std::max<uint64_t>(segment.size(), usual_bytes_ - usual_bytes_ / kHandoffsRemembered);
   const auto found = fetches_.find(handoff.id);
   if (found == fetches_.end()) return;
   Fetch& fetch = found->second;

@@ -43,6 +43,8 @@ class HandoffFetcher {
   RankContext& context_;
   const std::function<protocol::Channel*(const RankName&)> channel_to_;
   std::map<wire::HandoffId, Fetch> fetches_;
+  // About the largest of those that came lately. Codes and dry cells take far less than values.
+  uint64_t usual_bytes_ = 0;
 };
 
 }  // namespace quorra::rank

@@ -11,7 +11,7 @@ namespace {
 constexpr uint64_t kStudy = 42;
 constexpr wire::HandoffId kHandoff = {7, 0};
 
-// A late primary, and the two keepers of the handoff that it needs.
+// A late primary, and the two keepers of the handoff that it needs. It is itself the second.
 class TwoKeepers : public testing::Test {
  protected:
   TwoKeepers() {
@@ -29,8 +29,8 @@ class TwoKeepers : public testing::Test {
   }
 
   static study::Layout make_layout() {
-    study::Layout layout{.places = {{.cells = 16}}, .fields = {{.steps = 1}}};
-    layout.cut(16, 1);
+    study::Layout layout{.places = {{.cells = 1 << 20}}, .fields = {{.steps = 1}}};
+    layout.cut(1 << 20, 1);
     return layout;
   }
 
@@ -51,7 +51,7 @@ class TwoKeepers : public testing::Test {
   simulated::SimulatedDisk disk{world};
   RankContext context{.loop = node,
                       .network = node,
-                      .config = {.study_id = kStudy, .layout = make_layout()},
+                      .config = {.card = {"second"}, .study_id = kStudy, .layout = make_layout()},
                       .volume = {disk, kStudy, 1},
                       .changed = [] {},
                       .hurry = [] {}};
@@ -64,6 +64,26 @@ TEST_F(TwoKeepers, OneWhoseAnswerWasPassedOverForABadOneIsAskedAgain) {
   ASSERT_EQ(asked_within(5s), names);
   for (const RankName& name : names) fetcher.receive(name, {kHandoff}, {});
   EXPECT_EQ(asked_within(5s), names);
+}
+
+TEST_F(TwoKeepers, ItsOwnCopyIsAskedForFirst) {
+  EXPECT_EQ(asked_within(500ms), std::vector<RankName>{"second"});
+  EXPECT_EQ(asked_within(2s), std::vector<RankName>{"first"});
+}
+
+// A run's values have 4 MB here.
+TEST_F(TwoKeepers, MoreAreAskedForAtOnceWhenTheyProveSmall) {
+  context.directive.handoffs.clear();
+  for (Token token = 1; token <= 100; ++token)
+    context.directive.handoffs.push_back({{token, 0}, {"first"}});
+  const auto newly_asked = [&] {
+    fetcher.reconcile();
+    world.run_for(100ms);
+    return keepers.at("first").take<wire::GetHandoff>().size();
+  };
+  EXPECT_EQ(newly_asked(), 8);
+  fetcher.receive("first", {{1, 0}}, Buffer::copy_of(Bytes(200'000)));
+  EXPECT_EQ(newly_asked(), 64 - 7);
 }
 
 }  // namespace
