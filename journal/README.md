@@ -185,6 +185,7 @@ An entry that is marked **superseded** tells of a design that has been replaced,
 - [One log for all of a rank's shards](shared-append.md): three appends in place of 32, within the plan's disk.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
 - [Saturation](saturation.md): why busy ranks were taken for slow ones, and pacing commits to the counting of logs.
+- [Many handoffs](many-handoffs.md): scrubbing them, starting with them, and catching up from them.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study. **Superseded in part.**

@@ -95,7 +95,7 @@ Both times the copies were current within 8 s of their release, while the runs w
   A new copy could instead take the log from the present epoch on, and fetch its history afterwards. That changes what counts as a copy, so it belongs in the model first.
 - All of a rank's new copies are made side by side, and no handoff goes until the last is current. One after another, with each shard's handoffs deleted as it is done, they would need a quarter to a half of that room.
   A download would also be shorter, and so less likely to begin again because its source has replaced the checkpoint.
-- A keeper that restarts reads every handoff first, which after a long repair is tens of gigabytes. It could read only their headers, as it does for logs.
+- A keeper that restarted read every handoff first, and scrubbed only one a second. [A later entry](many-handoffs.md) mends both.
 - A server that only reboots loses its shards at once, and is given them again later.
 
 ## The server that returns

@@ -12,7 +12,12 @@ namespace {
 
 // A sender opens a new link whenever its order changes, and should not have to begin again.
 constexpr Duration kAwaitSenderFor = 1s;
+// A round of scrubbing takes one handoff a second, or as many more as let it end in this time.
+// Those that come meanwhile wait for the next, so none goes unread for as long as two rounds.
+constexpr Duration kLongestScrubRound = 30min;
 constexpr Duration kBetweenScrubs = 1s;
+// One job reads about this much at most, so that it does not hold a thread for long.
+constexpr uint64_t kBytesReadAtOnce = 32 << 20;
 // Small handoffs share a file until it has this much. Larger ones are better written side by side.
 constexpr uint64_t kBytesWorthAFile = 2 << 20;
 // The search for spent handoffs looks at them all, so it rests this long for each thousand.
@@ -22,9 +27,11 @@ constexpr Duration kRestAfterSweep = 20ms;
 
 Keeper::Keeper(RankContext& context, protocol::InboundChannels& inbound)
     : context_(context), inbound_(inbound) {
-  const FoundHandoffs found = recover_handoffs(context.volume);
+  FoundHandoffs found = recover_handoffs(context.volume, context.config.unindexed_bytes);
   for (const auto& [id, extent] : found.sound) add(id, extent);
   for (const std::string& file : found.unreadable_files) unreadable_[file];
+  unread_ = std::move(found.unread_files);
+  for (const UnreadFile& file : unread_) file_bytes_ += file.bytes;
 }
 
 void Keeper::receive(protocol::ChannelId channel_id, const wire::OpenStream& opening,
@@ -96,40 +103,45 @@ void Keeper::write(const Runs& runs) {
   };
   context_.run(Lane::kCommitDisk, work, [this, written, runs](bool sound) {
     for (const auto& [id, run] : runs) arrivals_.erase(id);
+    bool is_used = false;  // the same handoffs may have been found in an older file meanwhile
     for (const auto& [id, extent] : *written) {
-      QUORRA_CHECK(sound && !kept_.contains(id));
-      add(id, extent);
+      QUORRA_CHECK(sound);
+      is_used |= add(id, extent);
       context_.stats.values_kept += context_.config.layout.run_values({id.shard, id.shard + 1});
     }
+    if (!written->empty() && !is_used) remove({written->begin()->second.file});
   });
 }
 
 void Keeper::receive(protocol::ChannelId channel_id, const wire::GetHandoff& request) {
-  read(Lane::kCommitDisk, request.id, [this, channel_id, id = request.id](const Buffer& segment) {
+  read(request.id, [this, channel_id, id = request.id](const Buffer& segment) {
     inbound_.send_bulk(channel_id, wire::Handoff{id}, {segment});
   });
 }
 
-void Keeper::read(Lane lane, wire::HandoffId id, std::function<void(const Buffer&)> done) {
+void Keeper::read(wire::HandoffId id, std::function<void(const Buffer&)> done) {
   if (!kept_.contains(id)) return done({});
   const HandoffExtent extent = kept_.at(id);
   const auto segment = std::make_shared<Buffer>();
   context_.run(
-      lane,
+      Lane::kCommitDisk,
       [&volume = context_.volume, extent, segment] { *segment = read_handoff(volume, extent); },
       [this, id, file = extent.file, segment, done = std::move(done)](bool sound) {
-        if (const auto found = kept_.find(id);
-            !sound && found != kept_.end() && found->second.file == file) {
-          spdlog::warn("a handoff of shard {} is damaged here", id.shard);
-          ++context_.volume.damage_found;
-          drop(found);
-          const auto [entry, is_new] = unreadable_.try_emplace(file);
-          auto& [last_epoch, handoffs] = entry->second;
-          last_epoch.reset();
-          if (is_new || !handoffs.empty()) handoffs.push_back(id);
-        }
+        if (!sound) note_damage(id, file);
         done(*segment);
       });
+}
+
+void Keeper::note_damage(wire::HandoffId id, const std::string& file) {
+  const auto found = kept_.find(id);
+  if (found == kept_.end() || found->second.file != file) return;
+  spdlog::warn("a handoff of shard {} is damaged here", id.shard);
+  ++context_.volume.damage_found;
+  drop(found);
+  const auto [entry, is_new] = unreadable_.try_emplace(file);
+  auto& [last_epoch, handoffs] = entry->second;
+  last_epoch.reset();
+  if (is_new || !handoffs.empty()) handoffs.push_back(id);
 }
 
 void Keeper::remove(std::set<std::string> names) {
@@ -143,6 +155,36 @@ void Keeper::remove(std::set<std::string> names) {
 void Keeper::remove_if_unused(const std::string& file) {
   const auto is_there = [&](const auto& handoff) { return handoff.second.file == file; };
   if (!unreadable_.contains(file) && std::ranges::none_of(kept_, is_there)) remove({file});
+}
+
+// The newest come first, since a primary that is only a little late needs only those.
+void Keeper::read_unread() {
+  if (unread_.empty() || std::exchange(reading_unread_, true)) return;
+  const uint64_t enough = std::min(kBytesReadAtOnce, context_.config.unindexed_bytes);
+  std::set<std::string> names;
+  uint64_t bytes = 0;
+  for (const UnreadFile& file : unread_ | std::views::reverse) {
+    names.insert(file.name);
+    if ((bytes += file.bytes) >= enough) break;
+  }
+  const auto found = std::make_shared<FoundHandoffs>();
+  const auto work = [&volume = context_.volume, names, found] {
+    for (const std::string& name : names) find_handoffs(volume, name, *found);
+    volume.damage_found += found->unreadable_files.size();
+  };
+  context_.run(Lane::kCommitDisk, work, [this, names, bytes, found](bool sound) {
+    reading_unread_ = false;
+    if (!sound) return;
+    unread_.resize(unread_.size() - names.size());
+    file_bytes_ -= bytes;
+    std::set<std::string> unused = names;
+    for (const auto& [id, extent] : found->sound) {
+      if (add(id, extent)) unused.erase(extent.file);
+    }
+    for (const std::string& name : found->unreadable_files) unreadable_[name], unused.erase(name);
+    if (!unused.empty()) remove(std::move(unused));
+    read_unread();
+  });
 }
 
 // The failure may pass, and may have struck the other keepers too. So a file is given up only when
@@ -171,9 +213,7 @@ void Keeper::retry_unreadable(bool caught_up) {
       },
       [this, found, needless](bool) {
         retry_at_ = context_.loop.now() + kBetweenScrubs;
-        for (const auto& [id, extent] : found->sound) {
-          if (!arrivals_.contains(id)) add(id, extent);
-        }
+        for (const auto& [id, extent] : found->sound) add(id, extent);
         for (const auto& [name, may_go] : needless) {
           if (may_go || !found->unreadable_files.contains(name)) unreadable_.erase(name);
           remove_if_unused(name);
@@ -192,10 +232,11 @@ bool Keeper::spent(wire::HandoffId id, bool caught_up) const {
          attempt->epoch <= context_.progress_of(id.shard).replicated;
 }
 
-void Keeper::add(wire::HandoffId id, const HandoffExtent& extent) {
-  if (!kept_.try_emplace(id, extent).second) return;
+bool Keeper::add(wire::HandoffId id, const HandoffExtent& extent) {
+  if (!kept_.try_emplace(id, extent).second) return false;
   file_bytes_ += extent.bytes;
   changes_.insert(id);
+  return true;
 }
 
 HandoffExtents::iterator Keeper::drop(HandoffExtents::iterator handoff) {
@@ -205,7 +246,8 @@ HandoffExtents::iterator Keeper::drop(HandoffExtents::iterator handoff) {
 }
 
 void Keeper::delete_spent(bool caught_up) {
-  if (context_.loop.now() < sweep_at_) return;
+  // A report without handoffs may end a drain, so it must not come while some files are unread.
+  if (context_.loop.now() < sweep_at_ || !unread_.empty()) return;
   sweep_at_ = context_.loop.now() + std::ssize(kept_) / 1000 * kRestAfterSweep;
   std::set<std::string> names;
   for (const auto& [id, extent] : kept_) {
@@ -305,19 +347,43 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
   shut_ =
       !has_disk_for(largest_asked_) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
   context_.stats.handoff_bytes = file_bytes_ + arriving_bytes_;
-  scrub_next();
+  unread_.empty() ? scrub_next() : read_unread();
   retry_unreadable(caught_up);
 }
 
 // Nothing is copied again. A damaged handoff is only no longer counted, and its shard's catching up
 // is its repair.
 void Keeper::scrub_next() {
-  if (kept_.empty() || context_.loop.now() < scrub_at_) return;
-  scrub_at_ = Time::max();
-  const auto next = kept_.upper_bound(last_scrubbed_);
-  last_scrubbed_ = (next == kept_.end() ? kept_.begin() : next)->first;
-  read(Lane::kBackground, last_scrubbed_,
-       [this](const Buffer&) { scrub_at_ = context_.loop.now() + kBetweenScrubs; });
+  const Time now = context_.loop.now();
+  if (scrubbing_ || now < scrub_at_) return;
+  if (unscrubbed_.empty() && !kept_.empty()) {
+    for (const auto& [id, extent] : kept_ | std::views::reverse) unscrubbed_.push_back(id);
+    between_scrubs_ = std::min(kBetweenScrubs, kLongestScrubRound / std::ssize(kept_));
+    scrub_at_ = now;
+  }
+  HandoffExtents due;
+  for (uint64_t bytes = 0; !unscrubbed_.empty() && scrub_at_ <= now && bytes < kBytesReadAtOnce;
+       unscrubbed_.pop_back()) {
+    const auto next = kept_.find(unscrubbed_.back());
+    if (next == kept_.end()) continue;
+    due.insert(*next);
+    bytes += next->second.bytes;
+    scrub_at_ += between_scrubs_;
+  }
+  if (due.empty()) return;
+  scrubbing_ = true;
+  const auto damaged = std::make_shared<HandoffExtents>();
+  const auto work = [&volume = context_.volume, due = std::move(due), damaged] {
+    for (const auto& handoff : due) try {
+        read_handoff(volume, handoff.second);
+      } catch (const CorruptData&) {
+        damaged->insert(handoff);
+      }
+  };
+  context_.run(Lane::kBackground, work, [this, damaged](bool) {
+    scrubbing_ = false;
+    for (const auto& [id, extent] : *damaged) note_damage(id, extent.file);
+  });
 }
 
 void Keeper::heartbeat() {

@@ -16,7 +16,8 @@ namespace quorra::rank {
 // primaries, and deletes each once all of the shard's holders have its epoch.
 class Keeper {
  public:
-  // Recovers from the disk, and so blocks.
+  // Reads the newest handoffs on the disk, and so blocks. It reads the others while it serves, and
+  // reports none before it has checked all its bytes (journal/many-handoffs.md).
   Keeper(RankContext& context, protocol::InboundChannels& inbound);
 
   // Hangs up on the sender if there are `most_senders` already.
@@ -38,7 +39,7 @@ class Keeper {
   bool shut() const { return shut_; }
   // Whether any handoff is arriving, or has yet to be synced.
   bool busy() const { return !arrivals_.empty(); }
-  bool empty() const { return kept_.empty() && arrivals_.empty(); }
+  bool empty() const { return kept_.empty() && arrivals_.empty() && unread_.empty(); }
 
  private:
   struct Sender {
@@ -66,7 +67,7 @@ class Keeper {
   bool wanted(wire::HandoffId id) const;
   bool has_disk_for(uint64_t bytes) const;
   // Only these change `kept_`.
-  void add(wire::HandoffId id, const HandoffExtent& extent);
+  bool add(wire::HandoffId id, const HandoffExtent& extent);  // false if it has that one already
   HandoffExtents::iterator drop(HandoffExtents::iterator handoff);
   void delete_spent(bool caught_up);
   void drop_unwanted_arrivals();
@@ -75,9 +76,11 @@ class Keeper {
   void write_arrived(Token token);
   void write(const Runs& runs);
   // Passes on nothing, and forgets the handoff, if it is damaged.
-  void read(Lane lane, wire::HandoffId id, std::function<void(const Buffer&)> done);
+  void read(wire::HandoffId id, std::function<void(const Buffer&)> done);
+  void note_damage(wire::HandoffId id, const std::string& file);
   void remove(std::set<std::string> names);
   void remove_if_unused(const std::string& file);
+  void read_unread();
   void scrub_next();
   bool is_needless(UnreadableFile& file, bool caught_up) const;
   void retry_unreadable(bool caught_up);
@@ -89,6 +92,8 @@ class Keeper {
   HandoffExtents kept_;
   std::set<wire::HandoffId> changes_;  // since the last report
   Time sweep_at_;
+  std::vector<UnreadFile> unread_;  // by this process; their bytes count in file_bytes_
+  bool reading_unread_ = false;
   std::map<std::string, UnreadableFile> unreadable_;
   Time retry_at_;
   std::map<protocol::ChannelId, Sender> senders_;
@@ -98,8 +103,10 @@ class Keeper {
   uint64_t arriving_bytes_ = 0;  // counted afresh by each reconcile()
   uint64_t room_for_copies_ = 0;
   bool shut_ = false;
-  wire::HandoffId last_scrubbed_;
-  Time scrub_at_;
+  std::vector<wire::HandoffId> unscrubbed_;  // in this round; the next is the last
+  Time scrub_at_;                            // when that one is due
+  Duration between_scrubs_{};
+  bool scrubbing_ = false;
 };
 
 }  // namespace quorra::rank

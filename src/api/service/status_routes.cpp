@@ -81,12 +81,14 @@ Json nodes_json(const coordinator::Health& health) {
   }
   for (const coordinator::RankHealth& rank : health.ranks) {
     Json node = node_json(rank.card, "rank", kRankStates[static_cast<size_t>(rank.state)]);
-    node.update({{"problem", rank.problem},
-                 {"primaries", rank.primaries},
-                 {"backups", rank.backups},
-                 {"most_primaries", rank.most_primaries},
-                 {"disk", disk_of(rank, health)},
-                 {"free_bytes", rank.stats.free_bytes ? Json(*rank.stats.free_bytes) : Json()}});
+    node.update(
+        {{"problem", rank.problem},
+         {"primaries", rank.primaries},
+         {"backups", rank.backups},
+         {"most_primaries", rank.most_primaries},
+         {"handoffs", rank.state == coordinator::RankHealth::State::kDown ? 0 : rank.handoffs},
+         {"disk", disk_of(rank, health)},
+         {"free_bytes", rank.stats.free_bytes ? Json(*rank.stats.free_bytes) : Json()}});
     for (const RankFigure& figure : kRankFigures) {
       node["stats"][figure.name] = rank.stats.*figure.value;
     }

@@ -136,6 +136,8 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
   // A node that fails and restarts goes round the same few reasons, which is no progress.
   std::set<std::string> reasons_seen, reasons_said;
   std::map<std::string, Recovery> recoveries;
+  // A rank goes on reading its handoffs after it has joined, and the study may need them to serve.
+  uint64_t most_handoffs = 0;
   // A single read may be slow, and news of another host is not asked for often.
   const Clock::duration hung_after =
       std::max<Clock::duration>(timeout.value_or(60s), 2 * kBetweenCalls);
@@ -150,7 +152,9 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     const auto now = Clock::now();
     bool all_up = true, all_ranks_run = true, recovering = false;
     std::string failures, readers;
+    uint64_t handoffs = 0;
     for (const json& node : status["nodes"]) {
+      handoffs += node.value("handoffs", uint64_t{0});
       if (node["state"] == "recovering") {
         const std::string name = node["name"];
         const bool hung = recoveries[name].note(node, now) > hung_after;
@@ -168,6 +172,7 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
       failures += fmt::format("\n  {}: {}", node["name"].get<std::string>(),
                               node["problem"].get<std::string>());
     }
+    if (handoffs > most_handoffs) most_handoffs = handoffs, recovering = true;
     const bool serving = status["serving"] == true;
     if (!serving) last_not_serving = now;
     // Those of an edit come later, with the ledger's verdict. So does the end of any extra copies.

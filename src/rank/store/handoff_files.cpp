@@ -16,11 +16,20 @@ wire::HandoffId id_of(const Volume& volume, const SegmentHeader& header) {
   return {header.label.proposal, header.label.shard};
 }
 
+uint64_t size_if_known(Disk& disk, const std::string& name) try {
+  return disk.open(name)->size();
+} catch (const CorruptData&) {
+  return 0;
+} catch (const DiskFault&) {
+  return 0;
+}
+
 }  // namespace
 
 void find_handoffs(Volume& volume, const std::string& name, FoundHandoffs& found) try {
   const std::shared_ptr<File> file = volume.open_as_stored(name);
   const uint64_t size = file->size();
+  found.bytes_read += size;
   HandoffExtent next{name};
   for (; next.offset + SegmentHeader::kBytes <= size; next.offset += next.bytes) {
     std::byte start[SegmentHeader::kBytes];
@@ -42,16 +51,24 @@ void find_handoffs(Volume& volume, const std::string& name, FoundHandoffs& found
   found.unreadable_files.insert(name);
 }
 
-FoundHandoffs recover_handoffs(Volume& volume) {
-  FoundHandoffs found;
-  std::set<std::string> unused;
+FoundHandoffs recover_handoffs(Volume& volume, uint64_t enough_bytes) {
+  std::set<std::pair<uint64_t, std::string>> files;
   for (const std::string& name : volume.disk.list()) {
     uint64_t serial = 0;
     if (std::sscanf(name.c_str(), "handoff-%18" SCNu64, &serial) != 1) continue;
     volume.next_file = std::max(volume.next_file.load(), serial + 1);
+    files.emplace(serial, name);
+  }
+  FoundHandoffs found;
+  std::set<std::string> unused;
+  while (!files.empty() && (found.bytes_read < enough_bytes || found.sound.empty())) {
+    const std::string name = files.extract(std::prev(files.end())).value().second;
     find_handoffs(volume, name, found);
     if (!found.unreadable_files.contains(name)) unused.insert(name);
   }
+  for (const auto& [serial, name] : files)
+    found.unread_files.push_back({name, size_if_known(volume.disk, name)});
+  volume.read_at_start += found.bytes_read;
   volume.damage_found += found.unreadable_files.size();
   for (const auto& [id, extent] : found.sound) unused.erase(extent.file);
   for (const std::string& name : unused) volume.discard(name);

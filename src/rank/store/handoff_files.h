@@ -20,13 +20,21 @@ struct HandoffExtent {
 using HandoffExtents = std::map<wire::HandoffId, HandoffExtent>;
 using HandoffSlabs = std::map<wire::HandoffId, std::vector<ByteView>>;
 
+struct UnreadFile {
+  std::string name;
+  uint64_t bytes = 0;
+};
+
 struct FoundHandoffs {
   HandoffExtents sound;
   std::set<std::string> unreadable_files;  // or damaged or gone; they may hold more
+  std::vector<UnreadFile> unread_files;    // the newest is the last
+  uint64_t bytes_read = 0;
 };
 
-// Checks every handoff on the disk, and removes the files that surely have no sound one.
-FoundHandoffs recover_handoffs(Volume& volume);
+// Checks the handoffs on the disk, from the newest file on, and removes the files that surely have
+// no sound one. It leaves the rest unread once it has read `enough_bytes`, and found a sound one.
+FoundHandoffs recover_handoffs(Volume& volume, uint64_t enough_bytes = UINT64_MAX);
 // Adds the sound ones in one file, as far as its headers can be followed.
 void find_handoffs(Volume& volume, const std::string& name, FoundHandoffs& found);
 // Writes some handoffs of one attempt. Returns once their file and its name are synced.

@@ -22,7 +22,7 @@ struct Volume {
   std::atomic<uint64_t> next_file = 0;  // file names are never reused
   std::atomic<uint64_t> bytes_written = 0;
   std::atomic<uint64_t> damage_found = 0;
-  uint64_t read_at_start = 0;  // bytes of shards' files
+  uint64_t read_at_start = 0;  // bytes of shards' files, and of handoffs
   SharedFiles shared;
 
   // No file that a rank had when it saw some epoch published is about one that is more than this

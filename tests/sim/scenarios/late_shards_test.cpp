@@ -442,6 +442,36 @@ TEST(Keeper, ThatComesBackOnAnOldDiskLosesNothing) {
   study.expect_recovery();
 }
 
+// The late shards' runs are nowhere else, and each keeper reads one file at a time.
+TEST(Keeper, ThatRestartsJoinsBeforeItHasReadItsHandoffsAndLosesNone) {
+  LateStudy study({.ranks = 3, .unindexed_bytes = 0});
+  study.slow_loads(60s);
+  study.ranks[1].cut_power();
+  study.keep_pace(20);
+  const auto reported = [&] {
+    uint32_t handoffs = 0;
+    for (const coordinator::RankHealth& rank : study.status().ranks) {
+      if (rank.card.name != study.ranks[1].name()) handoffs += rank.handoffs;
+    }
+    return handoffs;
+  };
+  const uint32_t all = reported();
+  ASSERT_GT(all, 20);
+  for (RankMachine* keeper : study.keepers()) {
+    keeper->cut_power();
+    keeper->node().commit_disk_delay = 500ms;
+    keeper->start();
+  }
+  study.world.run_for(4s);
+  EXPECT_THAT(reported(), testing::AllOf(testing::Gt(2), testing::Lt(all)));
+
+  for (RankMachine& rank : study.ranks) rank.node().commit_disk_delay = {};
+  study.slow_loads(0s);
+  study.start_all();
+  study.keep_pace(3);
+  study.expect_recovery();
+}
+
 TEST(Keeper, WhoseHandoffsRotIsPassedOver) {
   LateStudy study({.ranks = 4});
   study.make_shards_late();
