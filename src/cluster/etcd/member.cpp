@@ -36,6 +36,12 @@ constexpr char kPeerSocket[] = "peer:0";
 // Members send each other heartbeats more often. etcd has this limit itself, but only for TCP.
 constexpr Duration kPeerSilence = 5s;
 
+// How late etcd's timers may be. They then fall due together, and the thread of Go's that wakes
+// every 20 microseconds sleeps that long too. A sole member has no heartbeats to send on time. More
+// would save little, and a call may wait twice this long behind a slow sync
+// (journal/cost-of-a-run.md).
+constexpr Duration kTimerSlack = 50ms, kSoleTimerSlack = 150ms;
+
 // The most that etcd advises. It has several copies of a table for a while after an edit.
 constexpr uint64_t kFullQuota = uint64_t{8} << 30;
 constexpr uint64_t kGosAddressSpace = uint64_t{1} << 30;
@@ -129,10 +135,11 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
                   // etcd reserves 128 MB for its log, and has no option against it. Told that the
                   // file system cannot preallocate, it uses sparse files.
                   .forbid_preallocation = true,
-                  // Whenever Go has work, a thread of its own wakes every 20 microseconds.
-                  // With this much slack, etcd's many timers also fall due together.
-                  .timer_slack = 50ms});
+                  .timer_slack = alone ? kSoleTimerSlack : kTimerSlack});
 }
+
+// Go runs the timers that are due whenever anything wakes it.
+void MemberProcess::nudge() const { sockets_.connect(kPeerSocket); }
 
 std::string MemberProcess::why_it_ended() const {
   return explain_ending(program_.string() + " has exited", complaints_in(path(kLog), log_start_));

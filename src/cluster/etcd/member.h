@@ -34,6 +34,8 @@ class MemberProcess {
 
   // Starts or restarts it. With data, etcd ignores the ticket. `alone`: it is the only member.
   void start(const JoinTicket& ticket, bool alone);
+  // Makes it act now on any timers that are due, which would otherwise be late.
+  void nudge() const;
   // Whether it last ran on this data as the only member, so that it cannot have outvoted another.
   bool was_alone() const { return was_alone_; }
   // Records on disk that etcd has served from this data.

@@ -118,6 +118,7 @@ class MemberManager::Impl {
       return wipe(exited ? "it has exited (see etcd.log)" : "its generation has no use for it");
     }
     if (member_.was_alone() && peers_.size() > 1) return start(taken_);  // For slower timeouts.
+    if (member_.was_alone() && !status_.serving) member_.nudge();  // It waits to elect itself.
     if (!asking_ && (!status_.serving || needs_change(view) || loop_.now() >= next_check_))
       check_member();
   }

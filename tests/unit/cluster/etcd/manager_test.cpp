@@ -105,6 +105,26 @@ TEST_F(SoleManager, GrowsToThreeAndOutlivesItself) {
   EXPECT_EQ(everything(), (Values{{"k", "v"}}));
 }
 
+// Its timers are slack, so left to itself it would take several times as long to serve.
+TEST_F(SoleManager, KeepsWakingAMemberThatDoesNotServeYet) {
+  const fs::path program = scratch.path / "stand-in", woken = scratch.path / "woken";
+  std::ofstream(program) << "#!/usr/bin/python3\n"
+                            "import signal, socket\n"
+                            "peers = socket.create_server('peer:0', family=socket.AF_UNIX)\n"
+                            "for _ in range(5): peers.accept()\n"
+                         << "open(" << woken << ", 'w')\nsignal.pause()\n";
+  fs::permissions(program, fs::perms::owner_all);
+  OsNetwork network(loop, credentials, "127.0.0.1:0");
+  peers["a"] = network.address();
+  const MemberManager manager(loop, network,
+                              {.name = "a",
+                               .directory = scratch.path / "a",
+                               .credentials = credentials,
+                               .peers = [this] { return peers; },
+                               .program = program});
+  EXPECT_TRUE(run_until(loop, [&] { return fs::exists(woken); }));
+}
+
 TEST_F(SoleManager, AMemberDiesWithItsManager) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   const pid_t manager = fork();
