@@ -132,3 +132,59 @@ The rest is one call a second to another host, and two looks a second at the dir
 
 A job's [watcher](job-watcher.md) took the library's check in `finish` for [a visit](looks.md), since that comes by the link. It then went through all of `/proc` to find the visitor, just before it exited. It no longer looks once the job has ended.
 With 700 processes on the machine, `readlink` and `getdents` fell from 22% of a launched study's samples to 3%. The rate hardly moved, from 37 to 38 runs a second, in single trials of different lengths.
+
+## A sole member's timers
+
+**The problem.** On an idle Zen 5, a run of the flood at 1 cm cost 133 ms, of which coordination was 29. With no runs at all, the servers took 19 ms a second.
+We counted each thread's time and wake-ups, hoping for polls that could be events. **Only one safe change gained as much as 1 ms.**
+
+The trials played `paced`'s timetable on 20,000 cells, with 300 runs in flight, for 40 to 60 s after 30 s at the real pace. The studies that are compared ran side by side, on four cores
+of a machine at a load of 30 to 70. Figures are milliseconds a second. Studies side by side differ by up to about 0.5 for no reason.
+
+| etcd's own process, one trial each | Idle | Paced | Wake-ups a second, idle |
+|---|---|---|---|
+| As it was: a heartbeat of 20 ms, and 50 ms of timer slack | 4.6, 4.2 | 6.8, 6.8 | 43, 49 |
+| A heartbeat of 50 ms | 4.7 | 6.4 | 43 |
+| Of 100 ms | 3.9 | 6.1 | 37 |
+| Of 200 ms | 3.5 | 5.8 | 34 |
+| A slack of 125 ms | 2.6 | 5.7 | 24 |
+| Of 250 ms | 1.9 | 5.2 | 12 |
+
+We had blamed the heartbeat. But etcd has other timers, and Go's monitor thread wakes once in each period of slack whatever they are. So the slack decides.
+
+**Slack alone slows every start,** since a sole member waits for several ticks before it elects itself. Only a privileged process can change another's slack afterwards.
+But Go runs the timers that are due whenever it wakes. So the member manager now connects to etcd's unused peer socket every 25 ms, until etcd serves.
+
+| Seconds until etcd alone answers; medians of eight | Without data | On its data |
+|---|---|---|
+| 50 ms of slack | 0.24 | 0.45 |
+| 150 ms | 0.68 | 0.99 |
+| **150 ms, and woken** | **0.12** | **0.20** |
+
+`quorra up` went from 0.71 to 0.57 s for a new study, and from 0.62 to 0.51 s for a stopped one, in medians of six alternate trials.
+
+**We chose 150 ms, and not 250.** On one of Go's threads, a call that arrives during a slow sync waits until the monitor has woken twice, and the client tries again after 400 ms. That bound is by argument.
+With every sync delayed by 1 s and writes without a pause, the slowest of 30 renewals took 1.95 s with the old slack and 2.02 s with the new. Five leases of 1 s, polled as a standby does, lapsed after 1.0 to 1.5 s with either.
+Members that have peers keep 50 ms, because their heartbeats must be punctual. So a study on several hosts gains nothing.
+
+| etcd and its member manager, in three pairs | Before | After |
+|---|---|---|
+| Paced | 9.6, 9.7, 9.4 | 8.0, 8.1, 7.8 |
+| Idle | 5.9, 6.6, 5.7 | 4.5, 4.5, 3.9 |
+| Wake-ups a second, paced | 71, 72, 71 | 47, 46, 45 |
+| The median acknowledgment, ms | 79, 80, 77 | 79, 77, 78 |
+
+**Both bars are still missed:** coordination came to 23.5 to 24.0, from 25.2 to 25.6, and all the servers when idle to 14.9 to 16.0, from 16.4 to 18.1.
+
+**What gained nothing.** With huge pages for glibc's heap, the coordinators took 11.9 and the ranks' loops 16.7. With larger caches and no fast bins, they took 12.0 and 17.2. Two studies with neither took 11.7 to 11.8 and 17.4.
+
+**What is left.** These figures were taken under `perf`, which inflates them. The leader's and the ranks' are from Lockgate's full share. We changed none of them.
+
+| Where | ms | Why it stays |
+|---|---|---|
+| etcd's JSON gateway | 3.3 | [gRPC](by-the-second.md#grpc) would work in fewer places. Two of the nearly five calls a second are entries, and the rest renew leases or look for faults. |
+| The coordinators' sending, and receiving | 2.7, 2.3 | About 90 messages a second each way, mostly with solvers. Longer rests would delay the notice of a dead run. |
+| The leader's steps and ticks | 2.9 | The largest part, the epochs, takes 0.6. |
+| The ranks' passes over their shards and senders | 7.9 | Walking the running attempts at each entry takes 0.8, and refitting the slots 0.8. The rest is as thinly spread. |
+| The ranks' reports | 1.7 | They are also the heartbeats. |
+| Copying the high-water mark to the user's home | 1.2 | It has no twin there, so overwriting it could tear it. |
