@@ -9,28 +9,23 @@
 #include <numeric>
 #include <optional>
 #include <quorra/quorra.hpp>
-#include <utility>
 
 #include "addToRunTimeSelectionTable.H"
-#include "calculatedFvPatchFields.H"
+#include "field_checks.h"
 #include "fvMeshFunctionObject.H"
-#include "labelIOList.H"
+#include "mesh_ids.h"
+#include "mistake.h"
 #include "solutionControl.H"
 #include "volFields.H"
 
 namespace Foam::functionObjects {
+
+using namespace quorraDetail;
+
 namespace {
 
 // As a share of the interval. OpenFOAM lands on its output times far more closely than this.
 constexpr double kTimeTolerance = 1e-3;
-
-template <class Type>
-using VolField = GeometricField<Type, fvPatchField, volMesh>;
-
-// A mistake in controlDict, or in how the case is run.
-struct Mistake : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
 
 // One entry of `fields`, such as "speed U mag;".
 struct Source {
@@ -41,40 +36,6 @@ struct Source {
   scalarList times;            // at which its steps are due
   label sent = 0;              // how many of those
 };
-
-labelList read_addressing(const fvMesh& mesh, const word& name) {
-  return labelIOList(IOobject(name, mesh.facesInstance(), polyMesh::meshSubDir, mesh,
-                              IOobject::MUST_READ, IOobject::NO_WRITE, false));
-}
-
-std::vector<int64_t> global_cell_ids(const fvMesh& mesh) {
-  const labelList ids =
-      Pstream::parRun() ? read_addressing(mesh, "cellProcAddressing") : identity(mesh.nCells());
-  return {ids.begin(), ids.end()};
-}
-
-// A patch's faces are consecutive in the whole mesh, and its ids count from the first of them.
-std::vector<int64_t> global_face_ids(const fvMesh& mesh, const polyPatch& patch) {
-  const labelList faces =
-      Pstream::parRun() ? read_addressing(mesh, "faceProcAddressing") : identity(mesh.nFaces());
-  std::vector<int64_t> ids;
-  label first = labelMax;
-  for (const label face : patch.patchSlice(faces)) {
-    ids.push_back(std::abs(face));  // the sign says which way it is turned
-    first = std::min(first, std::abs(face));
-  }
-  reduce(first, minOp<label>());
-  for (int64_t& id : ids) id -= first;
-  return ids;
-}
-
-std::vector<double> coordinates_of(const UList<vector>& centres) {
-  std::vector<double> coordinates;
-  for (const vector& centre : centres) {
-    coordinates.insert(coordinates.end(), {centre.x(), centre.y(), centre.z()});
-  }
-  return coordinates;
-}
 
 std::vector<Source> read_sources(const dictionary& dict) {
   const dictionary* fields = dict.findDict("fields");
@@ -121,81 +82,6 @@ bool has_converged(const fvMesh& mesh) {
   return judged;
 }
 
-// Collective, as are the checks that use it.
-bool on_any_rank(bool here) { return returnReduce(here, orOp<bool>()); }
-
-template <class Type>
-bool has_nonzero(const Field<Type>& values) {
-  return std::any_of(values.begin(), values.end(),
-                     [](const Type& value) { return value != pTraits<Type>::zero; });
-}
-
-// Such as wallShearStress, yPlus and wallHeatFlux. What they compute is on `calculated` patches,
-// which tells them from a field that is at rest beside a boundary condition.
-template <class Type>
-void check_lives_in_cells(const VolField<Type>& field) {
-  if (on_any_rank(has_nonzero(field.primitiveField()))) return;
-  bool on_boundary = false;
-  for (const fvPatchField<Type>& patch : field.boundaryField()) {
-    on_boundary |= isType<calculatedFvPatchField<Type>>(patch) && has_nonzero(patch);
-  }
-  if (!on_any_rank(on_boundary)) return;
-  throw Mistake(field.name() +
-                " has values only on the boundary, so its maps of the cells would be all zeros. In "
-                "the study file, give the field a `place` that is named after a patch");
-}
-
-// The registry numbers each change to a field, as an event. This is the first of the last changes
-// that the solver has made to its own fields since the event `since`; 0 if it has made none.
-label solvers_first_change(const fvMesh& mesh, label since) {
-  label first = 0;
-  for (const regIOobject* object : mesh.thisDb()) {
-    const bool is_field = isA<volScalarField>(*object) || isA<volVectorField>(*object);
-    if (!is_field || object->ownedByRegistry() || object->eventNo() <= since) continue;
-    first = first == 0 ? object->eventNo() : std::min(first, object->eventNo());
-  }
-  return first;
-}
-
-// The fields that controlDict's function objects make this one from, by the names that they give to
-// their results: mag(U), add(U,V), Ux, or whatever `result` says.
-wordList inputs_of(const word& name, const Time& time) {
-  wordList inputs;
-  const dictionary functions = time.controlDict().subOrEmptyDict("functions");
-  for (const entry& function : functions) {
-    if (!function.isDict() || !function.dict().lookupOrDefault("enabled", true)) continue;
-    const dictionary& maker = function.dict();
-    const word type = maker.lookupOrDefault("type", word());
-    const std::string operands =
-        name.find(type + "(") == 0
-            ? "," + name.substr(type.size() + 1, name.size() - type.size() - 2) + ","
-            : "";
-    for (const char* key : {"field", "fields"}) {
-      const entry* given = maker.findEntry(key, keyType::LITERAL);
-      if (!given || !given->isStream()) continue;
-      for (const token& one : given->stream()) {
-        if (!one.isStringType() || one.stringToken() == name) continue;
-        const std::string& input = one.stringToken();
-        const bool is_operand = operands.find("," + input + ",") != operands.npos;
-        const bool is_whole = type == "components" && name.find(input) == 0;
-        if (maker.found("result") ? maker.get<word>("result") == name : is_operand || is_whole)
-          inputs.append(word(input));
-      }
-    }
-  }
-  return inputs;
-}
-
-// Whether a function object has had its last turn.
-bool has_any_stopped(const Time& time) {
-  const dictionary functions = time.controlDict().subOrEmptyDict("functions");
-  for (const entry& function : functions) {
-    if (function.isDict() && function.dict().lookupOrDefault("timeEnd", VGREAT) < time.value())
-      return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 class QuorraStream : public fvMeshFunctionObject {
@@ -208,17 +94,15 @@ class QuorraStream : public fvMeshFunctionObject {
       : fvMeshFunctionObject(name, time, dict), settings_(dict) {}
 
   bool execute() override {
-    note_turn();
-    if (!is_solving() || first_turn_) return true;
-    first_turn_ = this_turn_;
-    saw_first_step_ = time_index_ == time_.startTimeIndex() + 1;
+    freshness_.note_turn();
+    if (!is_solving() || !freshness_.note_first_turn()) return true;
     // A steady run attaches only when it has something to send.
     or_stop([this] { steady_ ? void(read_sources(settings_)) : attach_and_plan(); });
     return true;
   }
 
   bool write() override {
-    note_turn();
+    freshness_.note_turn();
     if (!run_ || !is_solving()) return true;
     or_stop([this] {
       for (Source& source : sources_) {
@@ -231,7 +115,7 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   bool end() override {
-    note_turn();
+    freshness_.note_turn();
     if (steady_ && is_solving() && sources_.empty()) {
       or_stop([this] {
         attach();
@@ -262,12 +146,6 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   bool is_solving() const { return !postProcess && time_.timeIndex() != time_.startTimeIndex(); }
-
-  void note_turn() {
-    if (time_index_ == time_.timeIndex()) return;
-    missed_a_turn_ = std::exchange(time_index_, time_.timeIndex()) + 1 < time_.timeIndex();
-    previous_turn_ = std::exchange(this_turn_, mesh_.getEvent());
-  }
 
   // OpenFOAM would turn an error into a warning, and compute to the end for nothing.
   template <class Work>
@@ -510,55 +388,9 @@ class QuorraStream : public fvMeshFunctionObject {
   const Field<Type>& own_values(const Source& source) const {
     const auto& field = lookupObject<VolField<Type>>(source.solver_field);
     if (!source.patch) check_lives_in_cells(field);
-    check_up_to_date(field);
-    check_inputs_of(field);
+    freshness_.check(obr(), field);
     if (source.patch) return field.boundaryField()[*source.patch];
     return field.primitiveField();
-  }
-
-  // A function object's result belongs to the registry, and is as old as that object's last turn.
-  // One that has not changed since the start is a constant, unless it was never computed at all.
-  // The start lasts until Quorra's first turn for one that was read from a file; and for any, if
-  // that turn was in the first time step, and its maker cannot merely have stopped.
-  template <class Type>
-  void check_up_to_date(const VolField<Type>& field) const {
-    const bool old = field.eventNo() < solvers_first_change(mesh_, previous_turn_);
-    if (!on_any_rank(field.ownedByRegistry() && old)) return;
-    const bool was_read =
-        field.readOpt() == IOobject::MUST_READ && field.writeOpt() == IOobject::NO_WRITE;
-    const bool lasts = was_read || (saw_first_step_ && !has_any_stopped(time_));
-    const bool changed =
-        on_any_rank(field.eventNo() > (lasts ? first_turn_.value_or(this_turn_) : construction_));
-    if (!changed && on_any_rank(has_nonzero(field.primitiveField()))) return;
-    throw Mistake(field.name() + " has not been computed for time " + time_.timeName() +
-                  ", so its maps would show an earlier one. In controlDict, put the function "
-                  "object that makes it before Quorra's, and let both execute at every time step");
-  }
-
-  // What is made at every time step may still be made from something older.
-  void check_inputs_of(const regIOobject& result) const {
-    for (const word& name : inputs_of(result.name(), time_)) {
-      const regIOobject* input = mesh_.findObject<regIOobject>(name);
-      if (!input || !result.ownedByRegistry()) continue;
-      // Such a result is of this time step, though the likes of limitFields may follow it.
-      const bool is_fresh =
-          !input->ownedByRegistry() && !missed_a_turn_ && result.eventNo() > previous_turn_;
-      if (on_any_rank(!is_fresh && input->eventNo() > result.eventNo())) {
-        throw Mistake(result.name() + " was made before " + name + " had been computed for time " +
-                      time_.timeName() +
-                      ", so its maps would show an earlier one. In controlDict, list each function "
-                      "object after the one whose result it uses");
-      }
-      check_up_to_date_if<scalar, vector, symmTensor, tensor>(name);
-      check_inputs_of(*input);  // which is older, or the solver's, so this ends
-    }
-  }
-
-  template <class... Types>
-  void check_up_to_date_if(const word& name) const {
-    ((foundObject<VolField<Types>>(name) ? check_up_to_date(lookupObject<VolField<Types>>(name))
-                                         : void()),
-     ...);
   }
 
   void finish() {
@@ -586,14 +418,7 @@ class QuorraStream : public fvMeshFunctionObject {
   bool counts_ = false;
   std::vector<Source> sources_;
   double interval_ = 0;
-  label time_index_ = time_.timeIndex();  // of this turn
-  bool missed_a_turn_ = false;            // in the time step before this one
-  bool saw_first_step_ = false;
-  // This and the next three are events: see solvers_first_change.
-  const label construction_ = mesh_.getEvent();
-  std::optional<label> first_turn_;
-  label previous_turn_ = 0;
-  label this_turn_ = construction_;
+  Freshness freshness_{mesh_};
   std::chrono::duration<double> spent_{};
 };
 
