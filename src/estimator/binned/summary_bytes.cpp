@@ -7,32 +7,16 @@ namespace {
 
 constexpr uint64_t kWindowsAndStrays = 1;  // the only encoding
 
-// Like Leb128Cursor, but for numbers of up to 64 bits.
-struct SummaryCursor {
-  ByteView take(uint64_t bytes) {
-    if (bytes > rest.size()) throw CorruptData("a summary is cut short");
-    return std::exchange(rest, rest.subspan(bytes)).first(bytes);
-  }
-  uint64_t number() {
-    for (uint64_t value = 0, shift = 0; shift < 64; shift += 7) {
-      const auto byte = std::to_integer<uint64_t>(take(1)[0]);
-      value |= (byte & 127) << shift;
-      if (byte < 128) return value;
-    }
-    throw CorruptData("a summary has too long a number");
-  }
-  ByteView sized() { return take(number()); }
-
-  ByteView rest;
-};
+constexpr char kSummary[] = "a summary";
+using SummaryCursor = BasicLeb128Cursor<64, kSummary>;
 
 }  // namespace
 
 ByteView BlockPieces::of(uint32_t block) {
   SummaryCursor cursor{rest_};
   ByteView piece;
-  for (; next_ <= block; ++next_) piece = cursor.rest.empty() ? ByteView() : cursor.sized();
-  rest_ = cursor.rest;
+  for (; next_ <= block; ++next_) piece = cursor.ended() ? ByteView() : cursor.sized();
+  rest_ = cursor.rest();
   return piece;
 }
 
@@ -40,7 +24,7 @@ SummaryPieces SummaryPieces::of(ByteView summary) {
   if (summary.empty()) return {};
   SummaryCursor cursor{summary};
   if (cursor.number() != kWindowsAndStrays) throw CorruptData("a summary's encoding is unknown");
-  return {cursor.sized(), cursor.sized(), cursor.rest};
+  return {cursor.sized(), cursor.sized(), cursor.rest()};
 }
 
 void SummaryPieces::write(Bytes& summary) const {
@@ -70,7 +54,7 @@ void put_strays(std::span<const Stray> strays, Bytes& out) {
 
 void get_strays(ByteView bytes, std::vector<Stray>& strays) {
   strays.clear();
-  for (SummaryCursor cursor{bytes}; !cursor.rest.empty();) {
+  for (SummaryCursor cursor{bytes}; !cursor.ended();) {
     const uint64_t lane = cursor.number();
     for (uint64_t left = cursor.number(), code = 0; left > 0; --left) {
       code += cursor.number();
