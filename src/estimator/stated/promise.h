@@ -96,8 +96,6 @@ class Promise {
   uint32_t slots() const { return slots_; }
   // The same, or more once the study has gone beyond its planned counts.
   uint32_t slots_after(uint32_t runs) const;
-  // Series keep every value until their first round, which comes after at most this many runs.
-  uint32_t longest_warm_up() const { return warm_up_; }
   bool keeps_every_value() const { return warm_up_ > run_counts_.back(); }
   uint32_t max_runs() const { return max_runs_; }
   bool has_wide_counts() const { return wide_counts_; }
@@ -136,7 +134,8 @@ class Promise {
   std::vector<uint32_t> run_counts_;
   std::vector<Claim> claims_;
   bool wide_counts_, chooses_slots_;
-  uint32_t thresholds_, max_runs_, slots_, warm_up_;
+  uint32_t thresholds_, max_runs_, slots_;
+  uint32_t warm_up_;  // the most runs before a series' first round; it keeps every value till then
 };
 
 }  // namespace stated

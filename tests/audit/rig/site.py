@@ -16,8 +16,6 @@ from audit.rig.network import Network
 from support.cluster import BUILD, SMALL_STUDY, merged, to_toml, wait_until
 from support.studies import solver
 
-TIMED_OUT = 124
-
 SSHD = """
 import socket, subprocess, threading
 def serve(link):
