@@ -6,13 +6,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
-#include <random>
 #include <ranges>
 #include <sstream>
 #include <unordered_map>
 
 #include "launcher/files/input_files.h"
+#include "launcher/files/safe_moves.h"
 #include "launcher/files/short_names.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -36,66 +35,6 @@ constexpr char kLogs[] = "collected";
 // Each task holds a tree, and waits for a sync, which those that wait together share.
 constexpr size_t kLeastTasks = 8, kMostTasks = 128, kRunsForEachTask = 4;
 constexpr uint64_t kMostRescued = 1 << 20;  // of one run
-
-bool is_taken(const fs::path& path) { return fs::exists(fs::symlink_status(reach_name(path))); }
-
-bool have_same_bytes(const fs::path& one, const fs::path& other) {
-  const auto first = study::FileState::of(one), second = study::FileState::of(other);
-  if (!first || !second || first->size != second->size) return false;
-  std::ifstream a(reach(one)), b(reach(other));
-  std::string from_a(1 << 16, '\0'), from_b = from_a;
-  while (a && b && from_a == from_b) {
-    a.read(from_a.data(), std::ssize(from_a));
-    b.read(from_b.data(), std::ssize(from_b));
-  }
-  return a.eof() && b.eof() && from_a == from_b;
-}
-
-// Whatever the umask, or a default access list, would allow.
-void make_closed_folders(const fs::path& folder) {
-  if (is_taken(folder)) return;
-  make_closed_folders(folder.parent_path());
-  if (::mkdir(reach(folder).c_str(), 0755) != 0 && errno != EEXIST)
-    throw fs::filesystem_error("cannot create", folder, {errno, std::generic_category()});
-}
-
-fs::path new_draft_beside(const fs::path& path) {
-  return path.parent_path() / fmt::format("{}-{:08x}", kResultLists, std::random_device()());
-}
-
-// Returns errno, or 0. NFS can refuse to replace a file only in link(). Older BeeGFS does that only
-// within a folder, so the answer is then EXDEV, as for another disk.
-int rename_unless_taken(const fs::path& from, const fs::path& to) {
-  const fs::path source = reach(from), target = reach(to);
-  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE) == 0)
-    return 0;
-  if (errno != EINVAL && errno != ENOSYS) return errno;
-  if (::link(source.c_str(), target.c_str()) == 0) return ::unlink(source.c_str()) == 0 ? 0 : errno;
-  return errno == EPERM && from.parent_path() != to.parent_path() ? EXDEV : errno;
-}
-
-// Returns why it stays; or nothing, if it has gone or the same is there already.
-std::string move_unless_taken(const fs::path& from, const fs::path& to) {
-  int error = rename_unless_taken(from, to);
-  if (error == EXDEV && is_taken(to)) error = EEXIST;
-  if (error == EXDEV) {
-    const fs::path draft = new_draft_beside(to);
-    std::error_code failure;
-    fs::copy(reach_name(from), reach(draft), fs::copy_options::copy_symlinks, failure);
-    if (failure) {
-      remove_file(draft);
-      return "it could not be copied to that disk, which may be full";
-    }
-    const Descriptor copy(open_file(draft.c_str(), O_RDONLY | O_NOFOLLOW));
-    if (copy) fs::last_write_time(reach(draft), fs::last_write_time(reach(from)));
-    error = copy && ::fsync(copy.get()) != 0 ? errno : rename_unless_taken(draft, to);
-    remove_file(error ? draft : from);
-  }
-  if (error != EEXIST) return error ? error_text(error) : "";
-  if (!have_same_bytes(from, to)) return "that name is taken";
-  remove_file(from);
-  return "";
-}
 
 std::string remark_on_kept(const fs::path& file, const fs::path& original, const std::string& why) {
   return fmt::format(
