@@ -28,7 +28,7 @@ AttemptId = tuple[int, int]
 
 
 def is_original(directory: Path) -> bool:
-    """A copy has its original's secret and addresses. See docs/operating/backups.md for `origin`."""
+    """A copy has its original's secret and addresses. docs/operating/backups.md has `origin`."""
     try:
         with open(directory / "origin") as origin:
             inode, birth_ns, folder_inode, _, path = origin.read().split(maxsplit=4)
