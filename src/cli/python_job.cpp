@@ -8,6 +8,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
+#include "platform/os/write_all.h"
 
 namespace quorra::cli {
 
@@ -27,11 +28,8 @@ nlohmann::json bytewise(const nlohmann::json& value) {
 
 int file_to_inherit(std::string_view contents) {
   const int file = ::memfd_create("for-python", 0);
-  while (!contents.empty()) {
-    const ssize_t written = ::write(file, contents.data(), contents.size());
-    if (written <= 0) throw UserError(fmt::format("cannot pass data to Python: {}.", error_text()));
-    contents.remove_prefix(written);
-  }
+  if (!write_all(file, contents))
+    throw UserError(fmt::format("cannot pass data to Python: {}.", error_text()));
   ::lseek(file, 0, SEEK_SET);
   return file;
 }

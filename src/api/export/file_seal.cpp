@@ -14,6 +14,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "platform/os/write_all.h"
 
 namespace quorra::api {
 namespace {
@@ -49,9 +50,10 @@ std::optional<std::string> seal_of(int descriptor, off_t size) {
 
 void append_seal(int descriptor) {
   const off_t size = ::lseek(descriptor, 0, SEEK_END);
+  if (size < 0) throw std::runtime_error(error_text());
   const std::optional<std::string> seal = seal_of(descriptor, size);
-  if (size < 0 || !seal || ::pwrite(descriptor, seal->data(), kSealBytes, size) != kSealBytes)
-    throw std::runtime_error(error_text());
+  if (!seal) throw std::runtime_error("what was written cannot be read back");
+  if (!write_all(descriptor, *seal)) throw std::runtime_error(error_text());
 }
 
 bool has_sound_seal(const std::filesystem::path& file) {

@@ -46,7 +46,7 @@ Bytes WholeMaps::read_bytes(const FlatMap& map, uint32_t step) const {
   for (size_t done = 0; done < bytes.size();) {
     const ssize_t got =
         ::pread(spool_.get(), &bytes[done], bytes.size() - done, off_t(offset + done));
-    if (got <= 0) throw std::runtime_error(error_text());
+    if (got <= 0) throw std::runtime_error(error_text(got < 0 ? errno : EIO));
     done += got;
   }
   return bytes;

@@ -13,6 +13,7 @@
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/process_id.h"
+#include "platform/os/write_all.h"
 
 namespace quorra::cluster {
 namespace {
@@ -42,7 +43,8 @@ void copy_with_holes(const fs::path& from, const fs::path& to) {
   off_t done = 0;
   for (ssize_t size; (size = ::read(source.get(), block.data(), block.size())) != 0; done += size) {
     const bool is_hole = size > 0 && block.find_first_not_of('\0') >= size_t(size);
-    if (size < 0 || (!is_hole && ::pwrite(copy.get(), block.data(), size, done) != size))
+    if (size < 0 || (is_hole ? ::lseek(copy.get(), size, SEEK_CUR) < 0
+                             : !write_all(copy.get(), std::string_view(block).substr(0, size))))
       throw FileError("copy", from, errno);
   }
   if (::ftruncate(copy.get(), done) != 0 || ::fsync(copy.get()) != 0)

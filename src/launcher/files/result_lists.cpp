@@ -14,6 +14,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/write_all.h"
 #include "study/directory/entries.h"
 
 namespace quorra::launcher {
@@ -79,8 +80,7 @@ void Logs::append(const fs::path& folder, const std::string& lines) {
     return FileError("write", file, error);
   };
   const Descriptor log(open_file(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644));
-  if (!log || ::write(log.get(), lines.data(), lines.size()) != std::ssize(lines))
-    throw fail(errno);
+  if (!log || !write_all(log.get(), lines)) throw fail(errno);
   const uint64_t ours = ++written_;
   writing.unlock();
 

@@ -17,6 +17,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/write_all.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -101,15 +102,6 @@ bool sync_name_of(const fs::path& path) {
 void make_folder_of(const fs::path& path) {
   const fs::path folder = folder_of(path);
   if (!make_folder(folder)) fail("create", folder, errno);
-}
-
-bool write_all(int descriptor, std::string_view contents) {
-  while (!contents.empty()) {
-    const ssize_t written = ::write(descriptor, contents.data(), contents.size());
-    if (written < 0 && errno != EINTR) return false;
-    if (written > 0) contents.remove_prefix(written);
-  }
-  return true;
 }
 
 constexpr std::string_view kGuardedSuffix = ".guarded-draft";
