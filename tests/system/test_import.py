@@ -130,6 +130,42 @@ def test_an_import_that_is_killed_goes_on_in_a_study_that_is_up() -> None:
     assert_maps_of(range(40))
 
 
+def kill_once_the_servers_are_up(*words: str, into: str = "study") -> None:
+    """The import's own process, at the moment when it would send its first run."""
+    hook = Path("hook").absolute()
+    hook.mkdir(exist_ok=True)
+    (hook / "sitecustomize.py").write_text(
+        "import os, sys\n"
+        "def trace(frame, *_):\n"
+        "    if frame.f_code.co_name == '_attempt':\n"
+        "        os.kill(os.getpid(), 9)\n"
+        "sys.settrace(trace)\n"
+    )
+    path = os.pathsep.join(filter(None, [str(hook), os.environ.get("PYTHONPATH")]))
+    done = subprocess.run(command(*words, into=into), env=os.environ | {"PYTHONPATH": path})
+    assert done.returncode == -signal.SIGKILL
+    assert is_up(into)
+
+
+def is_up(directory: str) -> bool:
+    return not json.loads(run_program(Path(directory), "status", "--json"))["stopped"]
+
+
+def test_the_servers_of_a_killed_import_are_stopped_by_the_next_unless_the_user_took_them() -> None:
+    Path("kept.toml").write_text(KEPT)
+    for seed in range(3):
+        save(f"runs/{seed}.nc", flood(seed))
+    kill_once_the_servers_are_up("runs/*.nc", "--study=kept.toml")
+    assert "still are" not in imported("runs/*.nc", "--study=kept.toml")
+    assert Path("study/maps.nc").exists() and not is_up("study")
+
+    kill_once_the_servers_are_up("--from=study", into="joined")
+    run_program(Path("joined"), "server")
+    assert "still are" in imported("--from=study", into="joined")
+    assert is_up("joined") and not is_up("study")
+    assert_maps_of(range(3), "joined")
+
+
 def test_a_run_that_is_saved_again_under_another_name_is_asked_about() -> None:
     for seed in range(3):
         save(f"runs/{seed}.nc", flood(seed))

@@ -1,6 +1,7 @@
 #include "cli/start/host_start.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "platform/os/os_network.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
@@ -147,6 +149,7 @@ HostStart prepare_start(const study::StudyDirectory& directory, const Request& r
   const cluster::HostConfig here = cluster::local_host_config(known, request.host_config);
   check_knows_the_nodes(known, here);
   HostStart start{here, decide(request, seen), known, seen.origin, others_mark};
+  start.is_a_boot = request.command == Request::Command::kBoot;
   if (!start.decision.why_idle.empty()) return start;
   const auto holds_a_lock = [](const auto& host) { return host.second.holds_a_lock; };
   if (std::ranges::any_of(seen.hosts, holds_a_lock) && directory.is_of_an_earlier_format()) {
@@ -166,12 +169,20 @@ HostStart prepare_start(const study::StudyDirectory& directory, const Request& r
   return start;
 }
 
+// The servers are then this command's, so the next import must not stop them. A living import holds
+// the lock. See bindings/python/quorra/feed/import_servers.py.
+static void take_over_from_a_killed_import(const study::StudyDirectory& directory) {
+  const std::filesystem::path mark = directory.path() / "import" / "has-the-servers";
+  if (!FileLock::holder(mark)) ::unlink(reach_name(mark).c_str());
+}
+
 void commit_to_start(const HostStart& start) {
   const study::StudyDirectory& directory = start.roster.directory();
   const cluster::HostConfig& here = start.host_config;
   WriteGuard::check();
   if (!here.data_dir.empty()) study::Trust(directory.path()).make_data_folder(here.data_dir);
   mend(directory);
+  if (!start.is_a_boot) take_over_from_a_killed_import(directory);
   directory.migrate();
   directory.renew_spares();
   study::FileHighWaterMark::give_a_name(directory);

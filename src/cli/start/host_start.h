@@ -14,6 +14,7 @@ struct HostStart {
   study::Origin origin = study::Origin::kInPlace;
   uint64_t others_mark = 0;    // the highest of the other hosts' high-water marks
   std::optional<gid_t> group;  // to open the directory to
+  bool is_a_boot = false;      // which only brings back what another command had started
 };
 
 // Observes the directory and the hosts, decides, and ends what an earlier start has left on this

@@ -25,6 +25,7 @@ from quorra.feed import import_files, import_keys
 from quorra.feed.import_files import Finished, Row
 from quorra.feed.import_kept import KeptRuns
 from quorra.feed.import_record import FOLDER, Matching, Record, begin_attempts, without_the_taken
+from quorra.feed.import_servers import take_servers
 from quorra.feed.import_workers import (
     Workers,
     despite_crashes,
@@ -113,9 +114,12 @@ class _Import:
         if (self._directory / "identity").exists() and not self._job["has_begun"]:
             raise BadInput(f"a study has just begun in {self._directory}. Repeat the command.")
         self._record = self._saved_record()
-        self._was_up = self._job["has_begun"] and self._api().is_running()
+        is_up = self._job["has_begun"] and self._api().is_running()
+        self._was_up = not take_servers(self._directory, is_up, self._at_exit)
+        if is_up:
+            self._stop_at_exit()
         if self._has_own_file:
-            self._start_own()
+            self._start_own(is_up)
         elif self._job["has_begun"]:
             self._record.keys = self._keys(self._record.keys)
             self._start_ours(self._saved_record())
@@ -221,7 +225,7 @@ class _Import:
             self._at_exit.callback(export_and_stop, self._directory)
             self._will_stop = True
 
-    def _start_own(self) -> None:
+    def _start_own(self, is_up: bool) -> None:
         if self._job["of_new_fields"] or self._job["keys"] and "runs" not in self._job["keys"]:
             raise BadInput(
                 f"the study in {self._directory} has a whole study file of its own.\n  Put its "
@@ -229,7 +233,7 @@ class _Import:
             )
         if self._job["study_file"]:
             run_program(self._directory, "up", self._job["study_file"])
-        elif not self._was_up:
+        elif not is_up:
             run_program(self._directory, "server")
         self._stop_at_exit()
 
@@ -440,8 +444,10 @@ class _ImportOfKept(_Import):
 
     def _find(self) -> list[Finished]:
         source = Path(self._job["from"]).resolve()
-        if not Api.of_directory(source, None).is_running():
-            run_program(source, "server")
+        is_up = Api.of_directory(source, None).is_running()
+        if take_servers(source, is_up, self._at_exit):
+            if not is_up:
+                run_program(source, "server")
             self._at_exit.callback(run_program, source, "down")
         self._kept = KeptRuns(source, self._job["fields"])
         self._fields = self._kept.chosen
