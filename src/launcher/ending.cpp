@@ -56,12 +56,21 @@ bool has_final_maps(const std::filesystem::path& study_dir) {
   return is_there(study_dir / study::Entry::kLauncher / kFinalMapsFile);
 }
 
+// The reason may be a full disk. The line's end makes the file keep a block for that.
 void write_wait_reason(const std::filesystem::path& study_dir, const std::string& wait_reason) {
-  replace_file(study_dir / study::Entry::kLauncher / kWaitReasonFile, wait_reason);
+  const std::filesystem::path file = study_dir / study::Entry::kLauncher / kWaitReasonFile;
+  try {
+    replace_file(file, wait_reason + '\n');
+  } catch (const FileError& error) {
+    if (!lacks_room(error.code()) || !overwrite_file(file, wait_reason + '\n')) throw;
+  }
 }
 
 std::string read_wait_reason(const std::filesystem::path& study_dir) {
-  return try_read_file(study_dir / study::Entry::kLauncher / kWaitReasonFile).value_or("");
+  std::string line =
+      try_read_file(study_dir / study::Entry::kLauncher / kWaitReasonFile).value_or("");
+  if (line.ends_with('\n')) line.pop_back();
+  return line;
 }
 
 }  // namespace quorra::launcher

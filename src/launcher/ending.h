@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 
 namespace quorra::launcher {
 
@@ -33,5 +34,7 @@ bool has_final_maps(const std::filesystem::path& study_dir);
 // Why runs are not starting, when the user would otherwise wonder; or empty.
 void write_wait_reason(const std::filesystem::path& study_dir, const std::string& wait_reason);
 std::string read_wait_reason(const std::filesystem::path& study_dir);
+// How that reason begins while the launcher's starts are refused. The refusal follows.
+constexpr std::string_view kNoRunCanStart = "no run can start, and will be tried again: ";
 
 }  // namespace quorra::launcher

@@ -22,7 +22,7 @@ constexpr uint32_t kDoubtsOfASuspect = protocol::kMostDoubtfulExcuses - 2;
 
 std::string Launcher::wait_reason() const {
   if (const auto refusal = refusal_ ? refusal_ : scheduler_.obstacle())
-    return fmt::format("no run can start, and will be tried again: {}", refusal->what());
+    return fmt::format("{}{}", kNoRunCanStart, refusal->what());
   if (too_late_for(config_.end) || too_late_for(peers_.servers_end)) {
     return fmt::format("no more runs start, because {} allocation would end before they did",
                        too_late_for(config_.end) ? "this" : "the servers'");
@@ -212,6 +212,12 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
                std::chrono::round<std::chrono::seconds>(backoff_), fences.front().reason);
   servers_.fence(fences);
   follow_the_ledger();
+  // A scheduler may start a job that it seems to refuse, so such a job keeps its inputs until now.
+  for (const protocol::Fence& fence : fences) {
+    const JobId id = {fence.run, fence.attempt};
+    if (workspace_.was_prepared(id) && !book_.open_attempt(id) && !book_.committed(id))
+      workspace_.release(id, false);
+  }
 }
 
 // A slow file system then keeps them all waiting at once. Empty if they must be prepared one by
@@ -228,6 +234,7 @@ std::vector<std::future<JobSpec>> Launcher::prepare_side_by_side(
 void Launcher::start_together(std::span<const protocol::Attempt> attempts) {
   refusal_.reset();
   std::vector<JobId> lined_up;
+  size_t offered = 0;  // to the scheduler
   std::vector<std::future<JobSpec>> prepared = prepare_side_by_side(attempts);
   try {
     for (const protocol::Attempt& attempt : attempts) {
@@ -239,6 +246,7 @@ void Launcher::start_together(std::span<const protocol::Attempt> attempts) {
       spec.keeps_leftovers = true;
       spec.environment[kSlotVariable] = std::to_string(slot);
       spec.environment[study::kNotifyVariable] = config_.notify;
+      ++offered;
       scheduler_.line_up(id, spec);
       lined_up.push_back(id);
     }
@@ -254,6 +262,8 @@ void Launcher::start_together(std::span<const protocol::Attempt> attempts) {
     if (book_[id.run].failed_attempts == 0) streak_.started(id);
     backoff_ = {};
   }
+  for (const protocol::Attempt& attempt : attempts.subspan(offered))
+    workspace_.discard({attempt.run, attempt.number});
 }
 
 }  // namespace quorra::launcher

@@ -194,7 +194,7 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
                   const Site& site, const std::atomic<bool>& stop) {
   Shift shift(directory, study, site, false, stop);
   if (!stop) raise_jobs_flag(directory, study);
-  std::string said = read_wait_reason(directory.path());
+  std::optional<std::string> said;
   const std::optional<Ending> ending = shift.work([&](const Peers&, const std::string& reason) {
     try {
       if (reason != said) write_wait_reason(directory.path(), reason);

@@ -1,5 +1,7 @@
 """The trees of failed attempts, on a disk that has few inodes, as under a quota."""
 
+import json
+import re
 import shlex
 from typing import Any
 
@@ -35,7 +37,8 @@ def launchers_log(site: Any, node: Any) -> str:
 
 def test_the_launcher_outlasts_a_full_disk(site: Any) -> None:
     (node,) = site.add("n01")
-    running = start_on_a_small_disk(site, node, "touch $(seq 400)")
+    # A failed attempt takes every inode, so the disk stays too full for another tree.
+    running = start_on_a_small_disk(site, node, "{ touch $(seq 3000) 2>/dev/null; true; }")
     wait_until(lambda: launchers_log(site, node).count(FULL) >= 2, "a second refusal")
     node.shell(f"mount -o remount,nr_inodes=100000 {site.local}")
     assert running.wait(TIMEOUT_S) == 0
@@ -47,3 +50,27 @@ def test_folders_that_no_run_uses_do_not_fill_the_disk(site: Any) -> None:
     running = start_on_a_small_disk(site, node)
     wait_until(lambda: running.poll() == 0 or FULL in launchers_log(site, node), "an outcome")
     assert FULL not in launchers_log(site, node)
+
+
+def test_the_status_tells_of_refused_attempts_and_they_leave_no_trees(site: Any) -> None:
+    (node,) = site.add("n01")
+    node.shell(f"mount -t tmpfs -o size=200M,mode=755 none {site.local}")
+    site.dir = site.local / "D"
+    (site.home / "terrain").write_bytes(b"x" * 5_000_000)
+    fill = f"rm terrain; cat /dev/zero > {site.local}/filler; exit 3"
+    line = f'[ "$QUORRA_ATTEMPT" = 1 ] && {{ {fill}; }}; exec {shlex.join(solver())}'
+    runs = {"count": 1, "stop_early": False, "remove_work_dirs": True, "links": ["terrain"]}
+    site.revise(runs=runs | {"command": ["sh", "-c", line]})
+    running = node.start(
+        "quorra", "run", site.file, "--dir", site.dir, "--data-dir", site.root / "data"
+    )
+
+    def waiting_for() -> str:
+        status = node.call("quorra", "status", "--json", "--dir", site.dir).stdout
+        return str(json.loads(status or "{}").get("waiting_for"))
+
+    wait_until(lambda: FULL in launchers_log(site, node), "a refusal")
+    wait_until(lambda: re.search(f"able to start a run: .*{FULL}", waiting_for()), "the status")
+    node.shell(f"rm {site.local}/filler")
+    assert running.wait(TIMEOUT_S) == 0
+    assert node.call("find", site.dir, "-name", "terrain", "-type", "f").stdout == ""

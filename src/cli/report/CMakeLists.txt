@@ -1,1 +1,1 @@
-quorra_module(quorra_cluster_supervisor quorra_api_client quorra_coordinator quorra_study_sizing)
+quorra_module(quorra_cluster_supervisor quorra_api_client quorra_coordinator quorra_study_sizing quorra_launcher)

@@ -14,6 +14,7 @@
 #include "cluster/roster/gossip.h"
 #include "cluster/supervisor/processes.h"
 #include "coordinator/describe.h"
+#include "launcher/ending.h"
 #include "platform/base/readable.h"
 #include "platform/os/accounts.h"
 #include "platform/os/files.h"
@@ -161,6 +162,14 @@ json StatusReader::read() {
   status["stopped"] = !any_running;
   if (status["serving"] == true && status["waiting_for"] == "")
     status["waiting_for"] = missing_launcher(api_, roster_);
+  if (status["serving"] == true && status["waiting_for"] == "" &&
+      status["settings"]["paused"] != true && roster_.is_running(cluster::kLauncherName)) {
+    const std::string reason = launcher::read_wait_reason(directory_.path());
+    if (reason.starts_with(launcher::kNoRunCanStart)) {
+      status["waiting_for"] = "the launcher to be able to start a run: " +
+                              reason.substr(launcher::kNoRunCanStart.size());
+    }
+  }
   if (!any_running) {
     status["waiting_for"] = "`quorra run` or `quorra up` to start the servers";
   }

@@ -447,6 +447,18 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   throw StartRefused(error.what(), true);
 }
 
+// Until make_room() has succeeded, what has the attempt's names is not known to be Quorra's.
+void WorkDirs::discard(JobId id) try {
+  if (!prepared_.contains(work_dir(id))) return;
+  collector_.forget(id);
+  remove_file(work_dir(id));
+  fs::remove_all(reach(tree_of(id)));
+  prepared_.erase(work_dir(id));
+} catch (const std::runtime_error& error) {
+  spdlog::warn("run {}: the copies of its inputs stay: {}", id.run,
+               with_ordinary_paths(error.what()));
+}
+
 bool WorkDirs::was_prepared(JobId id) const { return may_be_there(work_dir(id)); }
 
 bool WorkDirs::attaches_late(JobId id) const {

@@ -25,6 +25,7 @@ class WorkDirs : public Workspace {
   JobSpec prepare(JobId id) override { return prepare_in(0, id); }
   JobSpec prepare_in(uint32_t slot, JobId id) override;
   bool prepares_side_by_side() const override { return !study_.design.has_built_in("slot"); }
+  void discard(JobId id) override;
   bool was_prepared(JobId id) const override;
   bool attaches_late(JobId id) const override;
   size_t room() const override;

@@ -326,6 +326,18 @@ TEST(Launcher, BacksOffWhileStartsAreRefusedAndStopsIfThatWillLast) {
   EXPECT_EQ(outcome_of(study), Outcome::kComplete);
 }
 
+TEST(Launcher, AttemptsThatDoNotStartKeepNoCopiesOfTheirInputs) {
+  for (const auto refusal : {&ModelStudy::refusal, &ModelStudy::refusal_to_prepare}) {
+    ModelStudy study({50, 10, 1});
+    study.*refusal = StartRefused("not now", false);
+    EXPECT_FALSE(study.run_for(10min));
+    EXPECT_GT(study.ledger.attempts_ended(), 1);
+    EXPECT_THAT(study.with_files, ::testing::IsEmpty());
+    (study.*refusal).reset();
+    EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  }
+}
+
 // Of a study of 4 at once, whose servers acknowledge nothing.
 size_t jobs_without_acknowledgments(uint32_t memory, uint32_t window = 0, bool overlap = true) {
   ModelStudy study({100, 4, 5});

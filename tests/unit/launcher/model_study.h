@@ -87,6 +87,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   bool loses_next_claim_answer = false;
   std::function<void()> before_next_claim;  // happens while that is on its way
   std::optional<StartRefused> refusal;
+  std::optional<StartRefused> refusal_to_prepare;
   std::map<RunId, double> renewed_s_ago;
   size_t room_for_runs = SIZE_MAX;
   size_t enough_runs = SIZE_MAX;  // to meet the tolerances
@@ -94,6 +95,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   protocol::LedgerState own_ledger{1};
   protocol::LedgerState& ledger = own_ledger;
   std::vector<JobId> started;
+  std::set<JobId> with_files;  // in the workspace
   std::vector<JobId> nodes_doubted_for;
   std::vector<size_t> judged;  // the run counts
   size_t refused = 0;
@@ -236,11 +238,18 @@ class ModelStudy : Servers, Scheduler, Workspace {
     return true;
   }
 
-  JobSpec prepare(JobId) override { return {}; }
+  JobSpec prepare(JobId id) override {
+    with_files.insert(id);
+    if (refusal_to_prepare) throw *refusal_to_prepare;
+    return {};
+  }
+  void discard(JobId id) override { with_files.erase(id); }
   bool attaches_late(JobId) const override { return false; }
-  bool was_prepared(JobId id) const override { return solvers_.contains(id); }
+  bool was_prepared(JobId id) const override {
+    return solvers_.contains(id) || with_files.contains(id);
+  }
   bool may_continue(JobId id) override { return gets_further(id); }
-  void release(JobId, bool) override {}
+  void release(JobId id, bool) override { with_files.erase(id); }
   std::string conclude(bool is_last) override {
     tidyings += is_last;
     return {};

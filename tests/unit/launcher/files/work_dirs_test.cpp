@@ -2,10 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include "launcher/files/first_versions.h"
 #include "launcher/side_by_side.h"
 #include "platform/os/files.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
+#include "unit/file_size_limit.h"
 #include "unit/scratch.h"
 
 namespace quorra::launcher {
@@ -13,6 +15,7 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::EndsWith;
+using ::testing::IsEmpty;
 
 // Without the watcher, which is given the full path of a program on the PATH.
 std::vector<std::string> command_of(const JobSpec& spec) {
@@ -185,6 +188,43 @@ TEST_F(WorkDirsTest, AMissingInputIsALastingRefusal) {
         work_dirs().prepare({0, 1});
       },
       ::testing::Throws<StartRefused>(::testing::Field(&StartRefused::lasting, true)));
+}
+
+TEST_F(WorkDirsTest, ADiscardedAttemptLeavesNoCopiesHoweverFarItGot) {
+  replace_file(study_.home / "mesh/large", std::string(50'000, 'x'));
+  study_.runs.command = {"sh", "solver", "mesh"};
+  WorkDirs dirs = work_dirs();
+  dirs.prepare({0, 1});
+  {
+    const FileSizeLimit limit(40'000);
+    EXPECT_THROW(dirs.prepare({1, 1}), StartRefused);
+  }
+  ASSERT_EQ(list_folder(folder_ / "study/launcher/trees").size(), 2);
+  for (const RunId run : {0, 1}) {
+    dirs.discard({run, 1});
+    EXPECT_THAT(list_folder(dirs.work_dir({run, 1}).parent_path()), IsEmpty());
+  }
+  EXPECT_THAT(list_folder(folder_ / "study/launcher/trees"), IsEmpty());
+  EXPECT_THAT(dirs.unreleased(), IsEmpty());
+  EXPECT_TRUE(exists(dirs.prepare({1, 1}).work_dir / "mesh/large"));
+}
+
+TEST_F(WorkDirsTest, WhatWasNeverPreparedIsNotDiscarded) {
+  WorkDirs dirs = work_dirs();
+  replace_file(folder_ / "study/launcher/trees/0-1/mine", "");
+  dirs.discard({0, 1});
+  EXPECT_TRUE(exists(folder_ / "study/launcher/trees/0-1/mine"));
+}
+
+TEST_F(WorkDirsTest, ALogWithRoomForOnlyAPartOfALineGivesTheTrueReason) {
+  FirstVersions versions(folder_ / "study");
+  const FileSizeLimit limit(4);
+  errno = 0;
+  EXPECT_THAT(
+      [&] {
+        versions.changed_among({{"terrain.tif", 1}});
+      },
+      ::testing::Throws<FileError>(::testing::Property(&FileError::code, EFBIG)));
 }
 
 TEST_F(WorkDirsTest, OnlyTheEndOfALogIsQuoted) {
