@@ -18,6 +18,7 @@ full lists of mends and smaller changes, in the words of their day. [The index o
 - `export --where` and `--at` take seconds on a kept field of thousands of steps, where they took most of a minute.
 - A server that returns is no longer called slow while it catches up or is given shards back. Nor is one of three for a few short stalls, unless they hold little. The status says why a run over `client_memory` waits for a repair.
 - A restarted rank joins before it has read all its handoffs, and rereads each within an hour however many it has. Late shards fetch more small handoffs at a time. The status gives each rank's number of `handoffs`.
+- A study with a large table starts its first run about a second sooner. On one host, etcd takes less processor time, and `quorra up` is a little quicker.
 - Overloaded servers slow down smoothly. They seldom take a busy rank for a slow one, or have a run sent twice.
 - A snapshot stays readable for its whole `pin_lifetime` when the leader changes, so a suspended export no longer fails.
 - A very short run costs the coordinators about an eighth as much. Its solver skips the key exchange if a coordinator or another run of the study is on its machine, under the same user. A solver may listen at the Unix socket `@quorra-keys-...` for that.
