@@ -47,6 +47,22 @@ On three real servers, two shards stayed late for 77 and 175 s after a takeover,
 
 On one machine, without a slow network, the shards of two heirs were late for 2.8 and 3.5 s before, and 1.8 and 2.2 s after. That is one trial of each, and the later build had changes to the leader too.
 
+## The fault trials afterwards
+
+Each ran once on `a59e67d1`, on four cores of a busy machine. Every answer was right.
+
+| Trial | Load | Result |
+|---|---|---|
+| Half of four ranks killed, and then all, at 2 million series with `error = 2` | 93 to 203 | The longest gaps were 1.0 and 1.6 s. |
+| The same at 4 million. There was no disk for 8 million. | 203 to 211 | 0.6 and 3.0 s. So the gap after a restart of all ranks still grows with the size. |
+| The launcher's host is lost | 193 to 211 | Runs counted again after 14.9 s. |
+| A solver behind a firewall that drops the ranks' ports, with `relay_port` | 203 | Its run counted. |
+| `scripts/bench tail --cells 16000 --earlier-runs 100 --hold-s 10 --rest-s 2 --calm-s 20` | 154 to 181 | `ack_p99_s` 1.5. The longest waits were 1.5 s after a rank's fault and 1.8 s after the leader's. Reads were out for 4.1 s, and copies short for 12.5 s. No run was lost, and no healthy rank was shed. |
+| `scripts/bench faults --seconds 120`, with seed 1819911911 | 70 to 148 | 30 faults and no violation. `failover_p99_s` 2.3, `host_failover_p99_s` 5.9, `longest_gap_s` 17.9. |
+
+**Two scenarios passed only for their seeds.** These changes shifted the simulation's random numbers, and two scenarios with loads of 30 to 55 s then failed. Without the changes they failed for 4 seeds of 40, and 1 trial of 40.
+A rank was shed for a load without progress, and then its heirs were too. The deadline for such loads now doubles, and neither test was changed.
+
 ## What is left
 
 - If a late shard has no other keeper, as when all ranks restart, runs still wait until its handoffs have been read. The status says meanwhile that it waits for a current copy.
