@@ -9,6 +9,7 @@ full lists of mends and smaller changes, in the words of their day. [The index o
 
 - An attempt that could not be started no longer leaves the copies of its inputs behind, and `quorra status` says why no run can start. A full disk is no longer reported as "Success".
 - After an import was killed, the next import writes `maps.nc` and stops the servers that the first had started.
+- The report no longer says that runs wrote an unlisted file which you changed during the study.
 - `quorra runs --state` takes `counted`. The plan and the maps no longer speak of a rank error if the only field without an `absolute_error` is exact.
 - A host that returns with an empty disk no longer starts a second set of nodes, which stopped acknowledgments and could orphan the only good copy.
 - After a crash, a rank reads only what it wrote lately, and checks the rest while it serves. Runs are acknowledged while restarted ranks load their shards, with any estimator.

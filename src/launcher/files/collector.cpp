@@ -196,7 +196,13 @@ class Collector::Removal {
     const fs::file_status status = fs::symlink_status(reach(path));
     return fs::is_directory(status)
                ? list_folder(path).empty()
-               : fs::is_regular_file(status) && have_same_bytes(path, found->second->original);
+               : fs::is_regular_file(status) && is_unwritten(path, *found->second);
+  }
+
+  bool is_unwritten(const fs::path& copy, const Placed& placed) const {
+    return have_same_bytes(copy, placed.original) ||
+           (placed.kind == Placed::Kind::kDeadEnd &&
+            study::is_as_opened(work_dir_, copy, placed.original));
   }
 
   // A folder on the way that was given as a link has the short name.
@@ -305,7 +311,7 @@ class Collector::Removal {
                      ? was(Placed::Kind::kPipe)
                      : (was(Placed::Kind::kFile) || was(Placed::Kind::kDeadEnd)) &&
                            (study::FileState::of(path) == placed->state ||
-                            have_same_bytes(path, placed->original))) {
+                            is_unwritten(path, *placed))) {
         fs::remove(reach(path));
       } else if (placed) {
         note_change(*placed, placed->original);

@@ -944,6 +944,29 @@ TEST_F(MirrorTest, AfterItsFinishARunWritesOverNoFileOfATrials) {
   EXPECT_TRUE(users_files() == before);
 }
 
+TEST_F(MirrorTest, AFileThatTheUserChangesAfterARunsFinishIsNotTakenForTheRuns) {
+  write("notes", "1\n");
+  const Command command = {"sh", "-c", "if [ {run} = 2 ]; then echo A | tee n?tes; fi"};
+  launch(command);
+  const auto report_of = [&](RunId run, bool by_a_new_launcher) {
+    const JobSpec spec = prepare(run);
+    open_dead_ends_of(spec);
+    EXPECT_EQ(read_file(spec.work_dir / "notes"), read_file(home_ / "notes"));
+    output_of(spec);
+    write("notes", fmt::format("{}\n", run + 2));
+    if (by_a_new_launcher) launch(command);
+    return count(run);
+  };
+  for (const RunId run : {0, 1}) {
+    EXPECT_THAT(report_of(run, run == 1), Not(HasSubstr("notes")));
+    EXPECT_FALSE(fs::exists(dir_ / fmt::format("runs/{}/1/notes", run)));
+    EXPECT_FALSE(fs::exists(dir_ / fmt::format("runs/{}/1/.quorra-opened", run)));
+  }
+  EXPECT_THAT(report_of(2, false), HasSubstr("Run 2 wrote files that stay in the work directory"));
+  EXPECT_EQ(read_file(dir_ / "runs/2/1/notes"), "A\n");
+  EXPECT_EQ(read_file(home_ / "notes"), "4\n");
+}
+
 TEST_F(MirrorTest, ThousandsOfResultsDoNotMakeTheirFolderCrowded) {
   write("job.sh", "cd common; for n in $(seq 2100); do : > $1-$n; done");
   launch({"sh", "job.sh", "{q}"});
