@@ -199,3 +199,77 @@ This is `scripts/bench codes`, three times on each commit in turn, on an idle EP
 Of the 4.1 ns a value, counting takes 2.0, the ranks' loops 1.1, records 0.4, syncing 0.3 and coordination 0.3.
 **Most of the gain is the coordinator's,** which fell from 0.9 ns to 0.2 once solvers [shared their keys](cost-of-a-run.md). The ranks take 3.8 ns, for 3.7 before. But they now write more checkpoints, and the old commit was 6% slower on this machine than on the last.
 Counting takes 1.2 ns on the Emerald Rapids, and we do not know why it takes 2.0 here.
+
+## A third pass, on EPYCs
+
+**The problem.** At Lockgate's full share and pace, on an idle Zen 5, the flood took 133 ms a run and Melissa 186. That is 1.40 times Melissa's speed, and the aim of 3 needs 62 ms.
+**This pass gained 2 to 5% of a whole study, which is hardly more than the trials' own spread. The aim is still missed.**
+
+### Why counting was slower on an EPYC
+
+The idle EPYCs of this pass, whose counting again took 2.0 ns a value, were Zen 3s: family 25, with no AVX-512 and a second cache of 512 kB. The earlier ones probably were too.
+`quorra-binned-speed` counts the valley in 1.39 ns there, and in 0.7 to 0.8 on a Zen 5. So most of the difference is in the kernel, and not in the operating system. We did not find which of its loops is slow on a Zen 3.
+
+We had suspected stores that are forwarded to the next increment of the same bin. On the Zen 5, a bare loop took 0.33 ns for each increment whether every run had the same bin or they were spread over 200.
+Counts of 8, 16 or 32 bits, loading eight places first, and places of 16 bits all took 0.30 to 0.34. Loading four counts before storing any took 0.32 to 0.37. A cycle was 0.285 ns.
+
+### What each change gained
+
+These are from a Zen 5 at loads of 25 to 70. Old and new ran at the same time on the same cores, and `perf` gave each function's time. Each is a single trial.
+Figures in ms are for one run of `paced --family valley --absolute-error 0.01 --runs 80 --windows '' --window-s 40 --concurrency 100`. The cores were shared, so they are higher than an idle machine's.
+
+| Change | What was measured | Before | After |
+|---|---|---|---|
+| A run's four blocks stay in registers, cursors lie by step, and three lines are fetched eight runs ahead | Decoding 640 runs in `quorra-binned-speed`, ns a value | 0.45 | 0.35 |
+| | The same with AVX2 | 0.57 | 0.47 |
+| Extremes are first sought as if no code were negative | Finding them with AVX2, ns a value | 0.22 | 0.17 |
+| Ten strips of a part are checked at once, and not four | Checking, ns a value, on an idle Zen 3, three times each | 0.066 | 0.044 |
+| A bundle's parts are all loaded before any is walked | Sorting by strip, and the copies that follow, ms | 7.1 | 3.7 |
+| A rank's pool uses huge pages from 16 MB on, and not from 128 | Direct writes of records, ms | 3.0 | 1.6 |
+| A log's windows are fetched two ahead, and their pages found eight ahead | Checksums and their caller, as a share of counting, with one run in each record. The later trial also had the huge pages. | 6.4% | 4.0% |
+
+The walk through a part had prefetched all of it, and still spent 77% of its time waiting for each strip's size. Prefetching eight parts at once gained only an eighth. Real loads did what the prefetches had not, and we do not know why.
+
+### Whole studies
+
+`d2046453` and the same with these changes ran three times in turn, on idle Zen 3s. The hosts took cycles from some trials of each. Every answer passed its check.
+
+| | Before | After |
+|---|---|---|
+| `paced` on the flood with `--runs 400 --windows '' --window-s 30 --concurrency 100`, million values a CPU-second | 190, 177, 200 | 203, 200, 195 |
+| `codes`, million values a CPU-second | 253, 250, 215 | 255, 262, 221 |
+| The ranks' memory in `codes`, GB | 0.56, 0.55, 0.55 | 0.59, 0.59, 0.57 |
+| A first map in `maps --runs 1000 --cells 250000 --steps 8 --rounds 5 --absolute-error 0.01`, ns a cell | 1,416, 1,488, 1,496 | 1,336, 1,328, 1,440 |
+| Counting in `quorra-binned-speed`, ns a value | 1.39, 1.41, 1.39 | 1.46, 1.47, 2.07 |
+
+**On a Zen 3 the new kernel is 5% slower by itself,** leaving aside the last trial, in which everything was slow. Counting in a whole study was no slower there: 2.02, 1.93 and 2.21 ns, for 2.03, 1.99 and 2.25.
+We tried eight variants on a Zen 3: blocks in memory or in registers, other distances for the prefetch, eight blocks at once, and the old search for extremes. Their best trials took 1.42 to 1.52 ns, and the old kernel's 1.40.
+The new kernel stays for its gain on the Zen 5. **None of these changes has been timed on an Intel processor.**
+
+### What failed
+
+| Trial | Result on the Zen 5 |
+|---|---|
+| One formula, with no branch, for blocks of codes and of changes | A map took 646 ns a cell, for 615. |
+| Prefetching the next step's codes between the increments | Decoding fell from 0.38 ns to 0.33, and the increments rose from 0.57 to 0.64. |
+| Finding the blocks of 8 or 16 runs first, and then decoding them | Decoding for a count fell from 0.35 ns to 0.31, but a map rose from 535 ns a cell to 680. |
+| Eight blocks at once | Within the noise. |
+| Prefetching two lines of a run's codes, and not three | Decoding took 0.70 ns, for 0.33. |
+| Frames of 16 to 64 kB from the pool | The ranks took 60 ms for 65 in one trial, with the huge pages. In the next they gained nothing over those, and had more page faults. |
+| The cipher loads its text, in place of prefetching it | 6.8 ms, for 5.7. |
+| The cipher prefetches into the first cache | 4.9 ms, for 5.7. It was left out, since every link uses that code, and we could not time it on an Intel processor. |
+
+### What stands in the way
+
+These are the idle Zen 5's figures before this pass, from the whole `paced` study. The increments are calculated from the bare loop.
+
+| ms a run | | |
+|---|---|---|
+| Receiving, copying to the backup, and syncing | 50 | In a profile, the operating system had two fifths of it, and the cipher a tenth. No function of ours had more than 5%. |
+| The increments | 13 | One store a cycle |
+| The rest of counting, and moving checkpoints | 41 | Decoding is about 8. |
+| Coordination | 29 | 14 of these are spent when idle too. |
+| **All** | **133** | The aim is 62. |
+
+The first two rows alone are 63 ms. So with free decoding, free checkpoints and no coordination, the servers would still just miss the aim on that machine.
+Going further needs fewer bytes to cross the sockets and the disk, which means a change of the format or of what counts as a copy.
