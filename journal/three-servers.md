@@ -47,6 +47,8 @@ The page cache was not capped, but was under 2 GB whenever we looked, since rank
 **The next question: now that a keeper takes 131,072 handoffs, do two real servers go on acknowledging while the third is away, and does the study outlive its launcher's machine?**
 One machine showed both, but its survivors shared a disk and had no network to fill.
 
+**And after that trial's mends: does the returning server now catch up?** One machine has no latency to fetch handoffs through, and its return took only 4 s.
+
 ## From 3 to 24 servers
 
 **The second question: does throughput grow with the servers, now that they receive codes?** On one machine the ranks would share a disk, a memory bus and their solvers' cores.
