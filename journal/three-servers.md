@@ -47,7 +47,36 @@ The page cache was not capped, but was under 2 GB whenever we looked, since rank
 **The next question: now that a keeper takes 131,072 handoffs, do two real servers go on acknowledging while the third is away, and does the study outlive its launcher's machine?**
 One machine showed both, but its survivors shared a disk and had no network to fill.
 
-**And after that trial's mends: does the returning server now catch up?** One machine has no latency to fetch handoffs through, and its return took only 4 s.
+Both trials below had 250,000 cells, runs of about 8 s, and twelve solver machines. One server was killed after 110 s, and booted 90 s later.
+
+**The fourth trial did not stall, but never recovered.** Five minutes after the return, shards were still late, and each keeper held about 4 GB of handoffs. Its machines' hosts began to take 40 to 60% of their time soon after the loss,
+which made round trips of 50 to 100 ms, and showed two faults. The leader [looked through every handoff](saturation.md#one-of-three-servers-is-lost) at each event, so its loop took five times as long for a seventh of the runs.
+A late rank [fetched only eight handoffs at a time](many-handoffs.md), and from the other survivor, although it held them itself.
+
+**The question after those mends: does the returning server now catch up?** One machine has no latency to fetch handoffs through, and its return took only 4 s. The fifth trial also killed all three servers at once.
+
+| | Fourth | Fifth |
+|---|---|---|
+| Commit | `b932baa4` | `a59e67d1` |
+| It took, for so many runs | 504 s, 4,677, and was stopped | 686 s, all 12,000 |
+| The limit, at 0.94 billion values a second | 149 s | 383 s |
+| Runs acknowledged: half, 90%, the last | 100, 426, 504 s | 393, 619, 686 s |
+| Billion values a second: before the loss; after it; at the end | 0.81; 0.35; 0.13 | 0.46; 0.46; 0.63 |
+| The acknowledgment: p50, p99, longest | 3.7, 95, 97 s | 5.9, 28, 34 s |
+| The longest pause in acknowledgments after the loss; after the return | 3.3 s; 18 s | 11.3 s; 5.6 s |
+| Handoffs gone, after the return | never | about 150 s |
+| The leader's loop during the repair, in cores | 0.2 to 0.5 | 0.14 to 0.17 |
+| The servers' processor time, ns a value | 9.1 | 6.2 |
+| Their cores up to 90%: programs, kernel, waiting for the disk, taken by their hosts, idle | 8, 11, 3, 23, 55% | 11, 18, 6, 15, 51% |
+
+Neither lost a run, gave a wrong answer, or shed a rank. The last runs were last because they had started last.
+**The two trials had different machines and different luck, so they do not say how much the mends gave.** The fifth was slower before the loss, and its hosts took less after it.
+
+What stands in the way is not settled. Half of the cores were idle, no rank's loop passed half a core, and the disks were busy for 41% of the time. An epoch took about a second, and had 18 runs.
+The rate followed the time that the hosts took, so only machines of our own would show Quorra's limit.
+
+**The launcher's machine.** On `b932baa4`, three such machines ran 600 runs of 3 s through `quorra run`. We destroyed the machine that had the launcher, the leader and a rank, at run 299.
+Both other hosts started a stand-in, and one gave way to the other. Runs counted again within about 21 s, the 24 that had died were run again, and `maps.nc` was written. We did not check its values.
 
 ## From 3 to 24 servers
 

@@ -7,7 +7,7 @@ The smallest cluster that holds it is set by its disks, which have about 24 GB e
 
 ## At the true pace
 
-This is one trial, on `c812b9fa`, with 12 solver machines of 8 cores, three heads and a viewer. [docs/evidence](../docs/evidence/lockgate.md) has its bars, and `bench/results/lockgate.json` every figure.
+This is one trial, on `c812b9fa`, with 12 solver machines of 8 cores, three heads and a viewer. [docs/evidence](../docs/evidence/lockgate.md) has its bars, and `bench/results/lockgate-uncapped.json` every figure.
 
 | | |
 |---|---|
@@ -84,3 +84,35 @@ Of the ranks' 7.0 ns a value up to 90%, the loop took 2.6, counting 2.1, viewers
 **The third question: with the reads, the disk's peak and overload mended, does the whole study keep its guard rails when its servers have only what three small ones have?**
 The first trial's servers were held to no limit, and its solvers' lost time followed their crowded machines. So each of the 44 servers now gets half a core and 2 GB, page cache included, and the three heads share the rest.
 The solvers get 16 machines in place of 12. The disks still set the number of servers.
+
+This is one trial, on `b932baa4`, with nine faults. `bench/results/lockgate.json` has every figure. All 4,000 runs counted once, and all 7,818 answers passed their checks.
+A second, smaller study ran on other machines of the same pool for a quarter of an hour, twice, and we made 129 small reads of our own to find the slow ranks.
+
+| | |
+|---|---|
+| It took | 4,972 s |
+| The limit | 4,090 s, as before, so it took **1.2 times the limit.** |
+| Runs started: half, 90%, the last | 2,092 s, 3,782 s, 4,356 s |
+| Runs acknowledged | 2,411 s, 4,107 s, 4,972 s. **The long tail is 865 s.** |
+| Solver machines done | 4,662 s, 4,805 s, 4,970 s |
+| `attach`: p99, longest | 3.0 s, 9.6 s |
+| `send`, for a run's slowest rank: p50, p99 | 24 ms, 312 ms |
+| The acknowledgment: p50, p99 | 0.82 s, 3.2 s |
+| A whole map: p50, p99 | 5.5 s, 13 s |
+| The servers' cores, up to 90% | 10% in programs, 14% in the kernel, 1% waiting for the disk, 9% taken by their hosts, and 66% idle. Their disks were busy for 13% of the time. Each sent 18 MB/s. |
+| A rank's half core | 0.14 for viewers, 0.06 in its loop, 0.04 counting, and 0.02 for all else. The median server was throttled in 48% of its periods, and its loop waited for a core for 23% of the time. |
+| The solvers' cores, up to 90% | 11% in programs, 4% in the kernel, 12% taken by their hosts, and 74% idle |
+| The solvers' time | 97.7% their own, 1.8% in `send`, 0.2% in `attach`, and 0.3% waiting for the acknowledgment |
+| Why the last were last | **More work.** The last two were floods of 836 and 774 s, which began at 3,972 and 4,197 s. None of the last ten waited over 0.8 s for Quorra. |
+
+**The answer is no.** The study kept its pace and its promises, in 12 of its 24 cores on average, but every wait was longer than without the caps, and no process was ever killed for memory.
+
+- **Watched maps were not kept.** A watched page took 0.5 s at run 200, 1.8 s at run 500, and about 5 s from run 800 on, which was nearly as long as a first one. The ranks read 25 TB, about what first maps alone would need.
+  Watched strips get only the staging budget that runs leave. The cap made that budget 313 MB, runs held about 240, and three maps need about 100 once their histograms have widened. That is arithmetic, and no trial has confirmed it.
+  The ranks' peaks were only 0.7 GB of their 2, so the memory was there. Runs that their solvers still hold should give way to watched maps. We did not change that, for want of time to try it at this size.
+- **A wrong guess.** We first blamed the rule by which a first map may displace a watched one that has been idle for 10 s. It would explain a fifth of the misses at most.
+- **The slowest capped machine set every map's time.** One shard's page took 0.1 to 0.2 s from most ranks, and 2 s from two of them. The busiest rank used 0.47 of its half core, and the median 0.3.
+- **A quota ignores priorities.** Readers' threads have a low priority, which protects the loop on whole cores. Under a quota they use it up, and the loop is stopped with them.
+  Ranks were shed 102 times, and shards moved 5,254 times. We suppose that this is why the disk's peak was 873 GB, where we had projected 680.
+- **More solver machines did not help.** `send` took 0.85 to 1.5% on the twelve machines whose hosts took under a tenth of their time, and 2, 3.2, 4.1 and 5.2% on those that lost 13 to 27%.
+  Even the best machine would only just meet the bar of 1%.
