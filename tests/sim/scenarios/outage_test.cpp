@@ -15,7 +15,17 @@ using testing::SizeIs;
 
 class Outage : public testing::Test {
  protected:
-  Outage() { study.complete_runs(0, 3); }
+  explicit Outage(bool moves_are_costly = true)
+      : study({.runs = 400,
+               .shards = 48,
+               .steps = 1,
+               .binned = 1,
+               .runs_worth_a_state = 64,
+               .staged_runs = 32,
+               .checkpoint_log_ratio = 2,
+               .moves_are_costly = moves_are_costly}) {
+    study.complete_runs(0, 3);
+  }
 
   void launch(int runs, Duration apart) {
     for (; runs > 0; --runs, study.world.run_for(apart)) study.launch(RunId(study.solvers.size()));
@@ -43,17 +53,18 @@ class Outage : public testing::Test {
     EXPECT_THAT(study.query().manifest, SizeIs(study.solvers.size()));
   }
 
-  SimulatedStudy study{{.runs = 400,
-                        .shards = 48,
-                        .steps = 1,
-                        .binned = 1,
-                        .runs_worth_a_state = 64,
-                        .staged_runs = 32,
-                        .checkpoint_log_ratio = 2,
-                        .moves_are_costly = true}};
+  SimulatedStudy study;
 };
 
-TEST_F(Outage, RunsAreAcknowledgedWhileTheSurvivorsCopyItsShards) {
+// The leader sheds a rank sooner if its shards are small.
+class AnyOutage : public testing::WithParamInterface<bool>, public Outage {
+ protected:
+  AnyOutage() : Outage(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(SmallOrLargeShards, AnyOutage, testing::Bool());
+
+TEST_P(AnyOutage, RunsAreAcknowledgedWhileTheSurvivorsCopyItsShards) {
   delay_copies(60s);
   const GapWatch gaps(study);
   study.ranks[1].cut_power();
@@ -73,7 +84,7 @@ TEST_F(Outage, RunsAreAcknowledgedWhileTheSurvivorsCopyItsShards) {
   study.query();
 }
 
-TEST_F(Outage, ASurvivorIsNotShedWhileItSuppliesTheRankThatReturns) {
+TEST_P(AnyOutage, ASurvivorIsNotShedWhileItSuppliesTheRankThatReturns) {
   study.ranks[1].cut_power();
   launch(10, 1s);
   const ShedWatch watch(study);
