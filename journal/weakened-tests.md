@@ -226,3 +226,17 @@ A reader who wrote none of them went through these. The 43 reproductions from wh
 | 41b17e6d, ba0eefd9, 66e60745, 4a323eda, 437fc55f, ae536fd1, 65bd7f56, 8cbdc463, 956892fb, 66732448 and e6a8a879 | As strict. |
 | cb04ea87, 68306481, c148e880, aa2a89b9 and dda05782 | Stricter. |
 | 4a33c30c and 55dd3562 | Each dropped a case, and both cases had already been put back. |
+
+Another such reader went through the last changes before the release.
+
+| Change | Verdict |
+|---|---|
+| `Moving.CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging` now drains a rank (1716d357) | As strict for copies that a shard needs: it has the same limits, and fails if the timer is kept out of the ledger. **Looser** for a move that only improves the balance. That is now put off, and nobody is shed. Its timer is not in the ledger, so a leader that changes every 20 s never gives it up, which costs only the balance. |
+| The `Outage` fixture takes every shard to be large (1716d357) | **Looser:** its two older scenarios no longer ran with small shards, for which the leader sheds a rank sooner. They now run with both, and pass. |
+| Even seeds of the simulation take their shards to be large (1716d357) | As strict. The choice draws no random number, and the faults and checks are the same. With odd and even exchanged, 1,200 plain seeds passed, and so did 200 each of `--binned`, `--restless` and `--hosts`. |
+| A host that keeps only its folder of nodes, and an archive's XDMF arrays (f7b4cb56) | Stricter. Both checks of the table above are back. |
+| Tests named after their subjects (01be73a0) | As strict. The files had 158 test functions before, and have them still. Their syntax trees, with those of the helpers and marks, differ only in three names of files. |
+| The fetcher's fixture has a million cells, and is itself a keeper (a4841fb4) | As strict. The older test's assertions are unchanged. |
+| On a full disk, a failed attempt takes every inode, and not 400 (b2e00a25) | As strict: the assertions are the same, and the disk is fuller. The test as it was also passed the one time that it was tried. |
+| Each kind of installation also runs a study with `absolute_error` (fbd351c8), and `--state counted` (f82e1d85) | Stricter. |
+| Paths of the manual's pages, and the module that has `_BULK_BYTES` | They follow the moves, and check the same. |
