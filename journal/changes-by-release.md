@@ -8,6 +8,7 @@ full lists of mends and smaller changes, in the words of their day. [The index o
 ### Other fixes
 
 - An attempt that could not be started no longer leaves the copies of its inputs behind, and `quorra status` says why no run can start. A full disk is no longer reported as "Success".
+- A power cut no longer stops a study of continued runs with a question about an unrelated file, which someone had deleted between two jobs.
 - After an import was killed, the next import writes `maps.nc` and stops the servers that the first had started.
 - The report no longer says that runs wrote an unlisted file which you changed during the study.
 - `quorra runs --state` takes `counted`. The plan and the maps no longer speak of a rank error if the only field without an `absolute_error` is exact.

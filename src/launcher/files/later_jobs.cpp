@@ -28,10 +28,11 @@ constexpr char kEndNote[] = "end";
 constexpr size_t kLongestDeck = 16 << 20;
 
 struct JobStart {
-  std::vector<Placed> copies;  // whose state shows a change, so that they need not be read
-  LeftInputs others;           // its templates, links and folders, as they were given
-  LeftInputs earlier;          // what the run's earlier jobs prepared
-  LeftInputs kept;             // what it was given of their changes, or of their files at the top
+  // Their state shows a change, so that they need not be read. Its dead ends are among them.
+  std::vector<Placed> copies;
+  LeftInputs others;   // its templates, links and folders, as they were given
+  LeftInputs earlier;  // what the run's earlier jobs prepared
+  LeftInputs kept;     // what it was given of their changes, or of their files at the top
   bool is_first = true;
   bool is_checked = false;
   QUORRA_FIELDS(copies, others, earlier, kept, is_first, is_checked)
@@ -81,7 +82,15 @@ std::vector<Placed> from_the_work_dir(const fs::path& work_dir, const fs::path& 
 class Carrier {
  public:
   Carrier(fs::path work_dir, const LastJob& last, const Hints& hints, JobStart& start)
-      : work_dir_(std::move(work_dir)), last_(last), hints_(hints), start_(start) {}
+      : work_dir_(std::move(work_dir)),
+        last_(last),
+        hints_(hints),
+        start_(start),
+        before_(read_note<JobStart>(last.work_dir, kStartNote).value_or(JobStart())) {
+    for (const Placed& one : before_.copies) {
+      if (one.kind == Kind::kDeadEnd) dead_ends_.insert(one.path);
+    }
+  }
 
   // As by hand.
   void keep_all(const std::vector<Placed>& placed) {
@@ -101,7 +110,6 @@ class Carrier {
 
   // What was prepared beside an altered input, such as a marker, would contradict the fresh one.
   void carry_results(const std::vector<Placed>& placed) {
-    before_ = read_note<JobStart>(last_.work_dir, kStartNote).value_or(JobStart());
     attached_ = study::Attachment::of(last_.work_dir);
     start_.earlier.inputs = before_.earlier.inputs;
     for (const auto& [path, digest] : last_.end.altered.inputs) {
@@ -148,6 +156,8 @@ class Carrier {
     const fs::path from = last_.work_dir / path;
     if (path.filename() == "__pycache__") return;
     const fs::file_type type = type_of(from);
+    // The last job's dead ends are still there if a power cut took the collector's record of them.
+    if (type == fs::file_type::symlink && dead_ends_.contains(path)) return;
     // `quorra feed` would take an earlier job's output for a trial's.
     const bool is_fed = hints_.feed(path);
     if (type == fs::file_type::directory) {
@@ -237,7 +247,8 @@ class Carrier {
   const LastJob& last_;
   const Hints& hints_;
   JobStart& start_;
-  JobStart before_;  // these two are of the last job
+  const JobStart before_;  // these three are of the last job
+  std::set<fs::path> dead_ends_;
   std::optional<study::Attachment> attached_;
 };
 
@@ -274,7 +285,7 @@ std::optional<JobEnd> end_of_job(const fs::path& work_dir) {
       end.altered.add(path, digest);
   };
   for (const Placed& copy : start->copies) {
-    if (study::FileState::of(work_dir / copy.path) != copy.state)
+    if (copy.kind == Kind::kFile && study::FileState::of(work_dir / copy.path) != copy.state)
       compare(copy.path, others.digest_of(copy.original));
   }
   for (const auto& [path, given] : others.inputs) compare(path, given);
@@ -291,7 +302,7 @@ void begin_job(const fs::path& work_dir, const fs::path& tree, const std::vector
                     .is_checked = rule == ContinuedInputs::kChecked};
   std::vector<Placed> folders;
   for (const Placed& one : from_the_work_dir(work_dir, tree, placed)) {
-    if (one.kind == Kind::kFile) start.copies.push_back(one);
+    if (one.kind == Kind::kFile || one.kind == Kind::kDeadEnd) start.copies.push_back(one);
     if (one.kind == Kind::kFile || one.kind == Kind::kDeadEnd || one.kind == Kind::kNamed ||
         one.path.ends_with(study::kCanary))
       continue;

@@ -7,6 +7,7 @@
 #include "platform/os/files.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
+#include "study/directory/saves.h"
 #include "unit/file_size_limit.h"
 #include "unit/scratch.h"
 
@@ -225,6 +226,25 @@ TEST_F(WorkDirsTest, ALogWithRoomForOnlyAPartOfALineGivesTheTrueReason) {
         versions.changed_among({{"terrain.tif", 1}});
       },
       ::testing::Throws<FileError>(::testing::Property(&FileError::code, EFBIG)));
+}
+
+TEST_F(WorkDirsTest, AJobNeedNotRemakeADeadEndThatAPowerCutLeftInTheLastOnesTree) {
+  replace_file(folder_ / "unrelated/file", "");
+  study_.runs.command = {"sh", "solver"};
+  study_.runs.continue_codes = {75};
+  const JobSpec first = work_dirs().prepare({0, 1});
+  ASSERT_TRUE(is_symlink(first.work_dir / "../unrelated"));
+  replace_file(first.log, "");
+  replace_file(std::filesystem::path(first.environment.at(study::kRestartDirVariable)) / "state",
+               "1");
+  replace_file(folder_ / "study/launcher/mirrors/0-1", "");  // it is never synced
+  remove_all(folder_ / "unrelated");
+
+  WorkDirs later = work_dirs();
+  const JobSpec second = later.prepare({0, 2});
+  EXPECT_EQ(second.environment.at(study::kRestartDirVariable),
+            first.environment.at(study::kRestartDirVariable));
+  EXPECT_NO_THROW(study::check_inputs_are_as_left(later.work_dir({0, 2})));
 }
 
 TEST_F(WorkDirsTest, OnlyTheEndOfALogIsQuoted) {
