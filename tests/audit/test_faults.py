@@ -13,7 +13,7 @@ from audit.checker.history import History
 from audit.checker.promises import violations
 from audit.recorder.events import read_folder
 from audit.recorder.launcher import solver_command
-from audit.rig.faults import FAULTS, PEOPLES_FAULTS
+from audit.rig.faults import FAULTS, PEOPLES_FAULTS, REPAIR_FAULTS
 from audit.rig.layouts import LAYOUTS
 from audit.rig.rig import STUDY, why_not_isolated
 from support.studies import manifest_of
@@ -82,7 +82,7 @@ WHEN_CRAMPED = "late_rank_is_named handoffs_fill_their_room"
 
 def test_no_fault_is_left_out() -> None:
     lists = [*(SCENARIOS | SMALL_CLUSTERS | WHILE_LATE).values(), WHEN_CRAMPED]
-    lists += [WHEN_KEPT, ONLY_IN_THE_BENCHMARK, *PEOPLES_FAULTS]
+    lists += [WHEN_KEPT, ONLY_IN_THE_BENCHMARK, *PEOPLES_FAULTS, *REPAIR_FAULTS]
     assert set(" ".join(lists).split()) == set(FAULTS)
     assert {name for layout in LAYOUTS.values() for name in layout.faults} == set(FAULTS)
 

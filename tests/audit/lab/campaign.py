@@ -147,6 +147,8 @@ STUDIES = {
     "short-runs": """2,1,1 seconds=5,count=200 runs_end_early:uneven:stopped
         runs_end_early:to_be_continued""",
     "early-signals": "2,1,1 seconds=5,count=100 runs_end_early:stopped_early",
+    "piles": """1,1,1 seconds=0.3,cells=400000,bare=1,plain=1,count=300,concurrency=24
+        handoffs_pile_up handoffs_pile_up:torn""",
 }
 # These begin on an earlier release, whose build is in $QUORRA_EARLIER_BUILD.
 UPGRADES = {

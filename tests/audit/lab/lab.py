@@ -21,6 +21,7 @@ import signal
 import ssl
 import struct
 import subprocess
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -314,7 +315,8 @@ class Lab:
         self.home, self.began, self.data_dir, self.disk = Path(home), now(), data_dir, disk
         self.shared = self.home / "h0" / "study" if shared else None
         self.invitation, self.record = self.home / "invitation", self.home / "solvers.jsonl"
-        self.answers, self.faults = open(self.home / "answers.pickle", "wb"), 0
+        # Beside the solver, the launcher would give each attempt a copy of this growing file.
+        self.answers, self.faults = tempfile.TemporaryFile(dir=self.home), 0
         self.lock, self.ending, self.last_map = threading.Lock(), False, 0.0
         self.launcher: Any = None
         self.shunned = "nobody"  # an address that is not asked
@@ -807,8 +809,9 @@ class Lab:
 
     def save(self):
         self.ending = True
-        with self.lock:
-            self.answers.flush()
+        with self.lock, open(self.home / "answers.pickle", "wb") as copy:
+            self.answers.seek(0)
+            shutil.copyfileobj(self.answers, copy)
         finished = bool(self.launcher) and self.launcher.poll() == 0
         facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
         facts |= {"frozen": self.frozen, "pages": self.pages, "may_crash": self.may_crash}

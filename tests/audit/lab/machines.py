@@ -10,6 +10,7 @@ from time import sleep
 
 from audit.lab.faults import keeps_going, pick, reboot, rest, shows_nothing_old
 from audit.lab.lab import Lab, now, send, sh
+from audit.rig import damage
 
 # The network
 
@@ -435,3 +436,29 @@ def export_in_a_storm(lab):
             lab.client.quorra("export", lab.home / name, check=False)
             sleep(2)
         raging.result()
+
+
+def handoffs_pile_up(lab: Lab, then: str = "power", megabytes: str = "145") -> None:
+    """More than a keeper reads before it serves, while a frozen rank's shards are slowly copied."""
+    host = pick(lab, "leader")  # whose link stays fast, so that runs go on counting
+    keeper = random.choice(rest(lab, host))
+    late = host.pids("rank")
+
+    def kept_bytes() -> int:
+        return sum(rank.get("stats", {}).get("handoff_bytes", 0) for rank in lab.ranks(keeper))
+
+    for other in rest(lab, host):
+        other.shell("tc qdisc add dev wire root tbf rate 12mbit burst 32k latency 50ms")
+    send(late, SIGSTOP)
+    lab.wait(lambda: kept_bytes() > int(megabytes) * 1_000_000, "a pile of handoffs", 120)
+    lab.say(f"{keeper} keeps {kept_bytes()} bytes of handoffs")
+    power_all_off(lab) if then == "power" else keeper.crash()
+    for other in rest(lab, host):
+        other.shell("tc qdisc delete dev wire root")
+    if then == "power":
+        return reboot(lab, lab.hosts)
+    if then == "torn":
+        damage.spoil(sorted(keeper.home.rglob("handoff-*"))[::3], random.Random())
+    send(late, SIGCONT)
+    keeper.boot()
+    lab.leader().signal(SIGKILL, "coordinator")

@@ -9,6 +9,7 @@ from audit.recorder.values import GATE_FIELD, INPUTS, NOISE_FIELD, NOISE_WIDTH, 
 from audit.recorder.values import inputs_of
 from audit.recorder.viewer import finest_stride
 from audit.rig.faults import FAULTS, KEPT_FAULTS, LATE_FAULTS, PEOPLES_FAULTS, QUORUM_FAULTS
+from audit.rig.faults import REPAIR_FAULTS
 from audit.rig.rig import STUDY, Rig
 from support.cluster import merged
 
@@ -50,6 +51,7 @@ def without(names: Iterable[str], *unwanted: str) -> list[str]:
 # One etcd member of several is wiped when it restarts, and so cannot serve a garbled ledger.
 SPECIAL = "etcd_garbles_the_ledger", "launcher_killed_with_the_leader", "launcher_killed_at_a_stop"
 GENERAL = without(FAULTS, *QUORUM_FAULTS, *LATE_FAULTS, *KEPT_FAULTS, *PEOPLES_FAULTS, *SPECIAL)
+GENERAL = without(GENERAL, *REPAIR_FAULTS)
 WHILE_LATE = without(LATE_FAULTS, "handoffs_fill_their_room")
 OF_ODD = [*GENERAL, "all_but_a_quorum_down", "majority_goes_back_in_time"]
 # Three ranks rightly wait if one restarts while another is away, which has a fault of its own.
@@ -192,6 +194,7 @@ LAYOUTS = {
     ),
     "two": Layout({"server": {"ranks": 2, "coordinators": 2}}, 1, OF_TWO),
     "three": Layout({"server": {"ranks": 3}}, 1, OF_THREE),
+    "three-mixed": Layout(merged(MIXED, {"server": {"ranks": 3}}), 1, [*REPAIR_FAULTS, *OF_DISKS]),
     "spare": Layout({"cells": 16, "server": {"ranks": 3}}, 1, without(OF_THREE, *OF_SHARES)),
     "five": Layout(
         {"server": {"ranks": 5, "replicas": 3}},
