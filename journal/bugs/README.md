@@ -206,6 +206,7 @@ The pages are grouped by the component in which the bug showed.
 - [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
 - [`quorra down` on another host left solvers running](stop-on-another-host-leaves-solvers.md)
 - [`quorra down` overlooked a host that had just joined only to run solvers](down-overlooks-a-host-that-has-just-joined.md)
+- [A drained rank left with a handoff that it could not read](drained-rank-leaves-with-an-unreadable-handoff.md)
 - [`quorra down` overlooked a run on a drained host](down-overlooks-a-run-on-a-drained-host.md)
 - [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
 - [`quorra down` succeeded though it had told nobody, and the study ran on](down-succeeds-though-no-host-was-told.md)

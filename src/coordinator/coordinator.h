@@ -58,6 +58,7 @@ struct RankHealth {
   uint32_t backups = 0;
   uint32_t most_primaries = 0;  // for which it has memory
   // A rank that is not up cannot say, and is taken to keep one while any shard is short of copies.
+  // Files that a rank has yet to read count as one more.
   uint32_t handoffs = 0;
   // Of shards that it no longer holds, its copies that have an epoch which some holder lacks.
   uint32_t needed_copies = 0;

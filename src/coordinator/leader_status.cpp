@@ -218,10 +218,10 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   }
   health.most_primaries = std::min(rank.report.most_primaries, ledger.shards());
   const bool draining = ledger.members().contains(name) && ledger.members().at(name).draining;
-  health.handoffs = rank.up() ? static_cast<uint32_t>(rank.report.handoffs.size())
-                              : !placement_.fully_replicated();
+  const auto handoffs = uint32_t(rank.report.handoffs.size() + rank.report.handoffs_unread);
+  health.handoffs = rank.up() ? handoffs : !placement_.fully_replicated();
   const bool retired = context_.published().retired(name) && health.needed_copies == 0 &&
-                       (rank.down() || rank.report.handoffs.empty());
+                       (rank.down() || handoffs == 0);
   health.state = retired      ? State::kRetired
                  : !rank.up() ? State::kDown
                  : draining   ? State::kDraining

@@ -39,7 +39,9 @@ class Keeper {
   bool shut() const { return shut_; }
   // Whether any handoff is arriving, or has yet to be synced.
   bool busy() const { return !arrivals_.empty(); }
-  bool empty() const { return kept_.empty() && arrivals_.empty() && unread_.empty(); }
+  // Whether some files have not been read yet, or cannot be now, and may still be needed.
+  bool has_unread() const { return !unread_.empty() || !unreadable_.empty(); }
+  bool empty() const { return kept_.empty() && arrivals_.empty() && !has_unread(); }
 
  private:
   struct Sender {

@@ -33,4 +33,6 @@ add_test(NAME sim.binned_moments COMMAND quorra-sim --binned --moments --seed 30
 add_test(NAME sim.footprints COMMAND quorra-sim --footprints --seed 351 --count 50)
 add_test(NAME sim.records_beside_a_bad_block COMMAND quorra-sim --seed 3121)
 add_test(NAME sim.equal_changes_in_other_bins COMMAND quorra-sim --seed 14588)
+add_test(NAME sim.drained_keeper_misreads COMMAND quorra-sim --binned --scenarios --moments
+                                                  --seed 71501187)
 add_test(NAME sim.replay COMMAND quorra-sim --count 50 --twice)

@@ -535,6 +535,30 @@ TEST(Keeper, ThatIsDrainedStaysUntilItsHandoffsAreSpent) {
   study.expect_recovery();
 }
 
+// The failure may pass, and the files may then prove to be the last copies of some runs.
+TEST(Keeper, ThatIsDrainedStaysWhileItCannotReadHandoffsThatMayBeNeeded) {
+  for (const bool restarts : {false, true}) {
+    LateStudy study({.ranks = 4});
+    RankMachine& spare = join_while_shards_are_late(study);
+    ASSERT_THAT(study.keepers(), Contains(&spare));
+    study.checker.harm(spare);
+    for (const std::string& name : spare.disk().list()) {
+      if (name.starts_with("handoff")) spare.disk().make_unreadable(name);
+    }
+    if (restarts) spare.start();
+    study.submit({protocol::Drain{spare.name()}});
+    study.world.run_for(15s);
+    ASSERT_FALSE(Autopsy(study).fully_replicated());
+    EXPECT_FALSE(spare.retired());
+    const coordinator::RankHealth seen = study.leader()->health().ranks.back();
+    EXPECT_GT(seen.handoffs, 0u);
+    EXPECT_EQ(seen.state, coordinator::RankHealth::State::kDraining);
+    study.await(
+        "it to retire, though the files never mend", [&] { return spare.retired(); }, 200s);
+    EXPECT_TRUE(Autopsy(study).fully_replicated());
+  }
+}
+
 // Its disk may have the last copy of a run, and a drain's end tells the operator to delete it.
 TEST(Keeper, ThatIsDrainedWhileItIsDownIsNotSaidToKeepNothingUntilTheShardsHaveCaughtUp) {
   LateStudy study({.ranks = 4});
