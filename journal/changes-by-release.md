@@ -7,6 +7,7 @@ full lists of mends and smaller changes, in the words of their day. [The index o
 
 ### Other fixes
 
+- A drained rank no longer leaves while it has handoffs that it cannot read for the moment. One of those could be the last copy of a run.
 - An attempt that could not be started no longer leaves the copies of its inputs behind, and `quorra status` says why no run can start. A full disk is no longer reported as "Success".
 - A power cut no longer stops a study of continued runs with a question about an unrelated file, which someone had deleted between two jobs.
 - After an import was killed, the next import writes `maps.nc` and stops the servers that the first had started.

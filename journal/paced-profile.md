@@ -265,3 +265,13 @@ Three times Melissa would be 137 ms. No function takes more than about a tenth o
 Coordination is shared among 48 ranks in Lockgate, and not two. With none at all, the estimate would still be only 2.8.
 
 The ranks' 55 ns a value with `error = 2` is over twice what [unpaced studies](binned-write-path.md#beside-the-last-release-again) take. The share was small and the study short, and we did not profile it.
+
+### At the full share, on a Zen 5
+
+We then had the disk for the whole benchmark, and ran `scripts/bench paced --melissa` once for each of two promises. [The manual](../docs/evidence/melissa.md#at-lockgates-full-share) has the figures.
+
+**Our estimate of 2.3 was wrong for this processor: the flood gave 1.40.** Quorra took 133 ms a run, for the estimated 172. But Melissa took 187, where it had taken 410 on the busy Xeon.
+Melissa's time is one vector loop over memory, and we suppose that this gains more from the faster machine than do our system calls, syncs and scattered increments. The full share has not been timed on a Xeon.
+
+The flood ran on `b932baa4`, before [the third pass](binned-write-path.md#a-third-pass-on-epycs) and a change to etcd's timers, which together should give 3 to 6%. Packages were being installed during Melissa's window, which gave 215 million, and 213 in the other trial.
+The default ran on `08cc151d`, beside builds and simulations, and gave 0.83.
