@@ -46,6 +46,17 @@ For the same reason, a primary whose disk is full holds the refused records in m
 
 The first seeds found one fault, in a mixed study. A shard with no cells of a kept field has no archives, so it refused that field's empty map for ever, once its log had been shortened.
 
+Before the release, two sets of new `--binned` seeds ran, spread over the options for hosts, drains, edits, footprints, kept values, scenarios and moments.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `08cc151d` | 20,000, from 71,000,000 | One, which was [a loss in a drain](bugs/drained-rank-leaves-with-an-unreadable-handoff.md), now mended |
+| `0daa8119` | 20,300, from 72,000,000 | One, `--binned --keep-values --seed 72801199`, which still fails |
+
+By our reading of its trace, the second is the checker's mistake. Every copy of epoch 3 was synced at 12.6 s, but a troubled etcd kept the commit waiting until 17.7 s. Meanwhile, at 14.7 s, a fault damaged one copy.
+The checker excuses a harmed disk until it is repaired, and allows only 1 s for an epoch that no ledger names yet. So it took that disk for repaired, and then found one copy missing. The other was sound, and the rank fetched the run again 5 ms after the commit.
+We have left the checker as strict as it was. The seed does show that the leader does not count the copies again when a commit has waited, which [the protocol](../docs/internals/protocol.md) says.
+
 ## The first whole study, before any tuning
 
 This is `scripts/bench throughput`: 4,000 unpaced runs of normal values, which are noise and so the worst case for the codes. It ran three times on each commit, in turn, on 32 cores of an AMD EPYC.
