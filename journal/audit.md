@@ -578,7 +578,7 @@ The first two findings were mended, and their studies held on `2ffb4ab9`. There 
 ## Saturation, direct reads and later questions
 
 This audit was of the changes after `48d7a039`: patience and pacing under overload, batched direct reads, wider shards, a stated error's longer blocks, neighbours' keys, windows and later questions.
-It ran on `4374be4b`, `139cb9a5`, `74f93139` and `f0df0b31`, on four cores of a busy machine. [The totals](../docs/evidence/audit.md#the-last-run) show no violation.
+It ran on `4374be4b`, `139cb9a5`, `74f93139` and `f0df0b31`, on four cores of a busy machine. It found no violation in 166 faults, 22,616 acknowledged runs and 15,364 answers.
 
 **The layouts' meshes are small, and their runs are paced.** A read is queued only from 16 kB on, and pacing needs a backlog. So a separate recorder played studies of 30,000 or 60,000 cells and 10 steps on three ranks,
 with 10 or 28 solvers that never paused. Each had a binned field with moments, a binned and weighted kept field, and a peak. Four also had a field with the default estimator or `error = 2`, two had footprints, and two ran without AVX-512.
@@ -602,6 +602,43 @@ Short disks, cuts and power were left to the layouts and to the campaign's `pins
 The checks of another user and another study at that socket were only read. A dataset has bounds for a rounded field's exceedance, but none for its rate.
 
 **Not checked:** a long absence of one of three large servers, more than six ranks, restores, the launcher's files, the feed, the page, stratified intervals and total indices.
+
+## The audit of 0.6.0
+
+This audit was of the changes after `b932baa4`: shedding and copies, the fetching and quick start of handoffs, the binned decoder, etcd's timers and the launcher.
+It ran on six cores of a machine whose load was between 30 and 400. [The totals](../docs/evidence/audit.md#the-last-run) are those of its last round, on `0daa8119`.
+
+**What it lacked, and gained.** No layout had errors in the fields' units on only three ranks, and no fault struck during a repair. Imports and the launcher's takeover had tests, but no check of every
+cell under faults. So it gained the layout `three-mixed`, five faults, the study `piles`, and `by_value.py`. Told that one run of 150 had sent another attempt's values, the last of those objected.
+
+| Commit | What was played | Faults | Acknowledged runs |
+|---|---|---|---|
+| `8179d268` | Nine studies of the campaign, and the layouts `mixed` and `three-mixed` | 75 | 5,898 |
+| `a59e67d1` | Four studies, and four layouts | 48 | 3,805 |
+| `b2e00a25` and just after | Seven studies | 22 | 1,890 |
+
+Both studies of `by_value.py` also held on the first two of those. No round lost a run or gave a wrong answer. These studies stalled or stopped:
+
+| Study | Cause | Outcome |
+|---|---|---|
+| `thin` | An attempt that was put off, because the user's files changed while they were copied, left its 55 MB tree behind. The clients' disk filled, and `/v1/status` gave no reason. The error for one write ended in "Success". | Both were mended, in `b2e00a25` and `e3a92ad5`. |
+| `long-runs`, twice | After a power cut of the launcher's host, a later job was expected to remake a dead end for a folder that had vanished from `/tmp`. Four trials without a power cut, and one with, did not show it. | Mended in `ef24d4e3`. |
+| An import | After `kill -9`, its servers stayed up, so the next import left them up and wrote no `maps.nc`. | Mended in `56a605e1`. |
+| `piles` twice, and an upgrade | The clients' disk filled again. The audit's own growing record lay beside the solver, so attempts got copies of it, and kept them when the original had changed. It may have helped to fill `thin`'s disk too. | The record is now a nameless file until it is saved. |
+| A study with `runs_are_not_stored` | It was given 120 runs, and the probe needs 250. | The audit's mistake. With 300 it held, at 1.93 bytes a value and copy. |
+| `long-runs`, on `0daa8119` | One attempt was charged, 11 s after the launcher had restarted from a power cut, because the solvers' shared record "was written while it ran". | Open, and the cause is not known. |
+
+**A pile of handoffs was hard to make.** A start reads only the newest 128 MiB at once, so the fault needs more than that. A long `rank_timeout` does not help, since a frozen rank is shed within seconds.
+Slow links between the other two ranks keep the repair going, but slow the commits too. With five runs at once the pile stayed too small, and with 24 it did so twice, when the leader's link was a slow one.
+The fault now freezes the rank on the leader's host, and asks for 145 MB in place of 200. This kernel has no `netem`, so the links are narrow but have no delay.
+
+**The list of promises** gained 29 rows, and a column of evidence. Earlier lists counted only the audit's record, and left 99 of 203 unchecked. This one also counts named tests of the suite, so its totals cannot be compared with theirs.
+The tests were chosen by their names, and only about twenty were read. Some rows were put in plainer words, and some limits were brought up to date. D109 now covers the whole model.
+
+| Rows | Change | Why |
+|---|---|---|
+| B15, D1, D107, D121, D164 | No longer broken | D107's fault is mended. A missed input does not bear on B15, nor a false end on D121. The faults of D1 and D164 lie within those rows' own limits. |
+| R5, D118, D132, D145, D210 | Now broken | A known issue or a stated limit contradicts each. |
 
 ## Earlier figures
 
