@@ -273,3 +273,33 @@ These are the idle Zen 5's figures before this pass, from the whole `paced` stud
 
 The first two rows alone are 63 ms. So with free decoding, free checkpoints and no coordination, the servers would still just miss the aim on that machine.
 Going further needs fewer bytes to cross the sockets and the disk, which means a change of the format or of what counts as a copy.
+
+## Before release 0.6.0
+
+`dea97ece` and `881c48ad` ran in turn, three times each, on an idle EPYC of 32 cores: a Zen 3, of family 25 and model 1, with no AVX-512. The old commit was given the new benchmarks and solver.
+Every answer passed its check. The tables give every trial in its order, and the ratio of the medians.
+
+| `scripts/bench codes`, whole | `dea97ece`, `error = 2` | `881c48ad`, 1 cm | Ratio | Aim |
+|---|---|---|---|---|
+| Million values a server CPU-second | 43.1, 42.7, 41.5 | 249, 242, 245 | 5.7, or 5.5 with the count once idle | 5 |
+| The ranks' memory, GB | 4.13, 3.89, 4.04 | 0.557, 0.569, 0.597 | 0.141 | 0.15 |
+| The library, ns a value | 4.85, 4.56, 4.70 | 3.97, 4.17, 4.12 | 0.88 | 1 |
+| Bytes sent a value | 4.00 | 0.332 | | 0.4 |
+| Bytes written a value | 2.96, 2.97, 2.96 | 1.00 in each, and 0.06 to 0.07 once idle | | 1.3 |
+| Disk at its peak, bytes a series | 1,404, 1,423, 1,427 | 911, 975, 938 | | |
+| Acknowledgments' p99, s | 3.6, 3.5, 3.3 | 0.72, 0.77, 0.89 | | |
+
+These are much the same as [before the third pass](#beside-the-last-release-again). The memory has little margin: the three pairs gave 0.135, 0.146 and 0.148.
+
+On normal values, the study was shortened to half of its cells, and kept its 4,000 runs.
+
+| `scripts/bench throughput --cells 125000` | `dea97ece`, `error = 2` | `881c48ad`, 1 cm | Ratio | Aim |
+|---|---|---|---|---|
+| Million values a server CPU-second | 34.4, 36.0, 34.8 | 101, 101, 104 | 2.9 | **3: missed** |
+| All servers' memory, GB | 4.67, 4.69, 4.77 | 1.08, 1.10, 1.10 | 0.23 | |
+| Bytes written a value | 3.14, 3.13, 3.13 | 3.40, 3.41, 3.40 | 1.09 | |
+| Acknowledgments' p99, s | 3.7, 3.6, 3.8 | 3.3, 3.2, 2.9 | | |
+| The whole study, s | 31.5, 33.1, 33.9 | 37.8, 37.3, 35.4 | 1.12 | |
+
+**On noise the codes take a third of the CPU time, but the study takes longer.** It wrote about 0.9 GB a second, so the disk is the likely limit, [as before](#the-roofline).
+`throughput` stops its meter at the last acknowledgment, so the counts that were still due are left out. [The same trials](throughput.md#beside-050) also timed the other estimators.

@@ -114,3 +114,31 @@ three runs each and ranges of 133-138 and 130-139. Before it, `fd192ed` took 141
 
 `scripts/bench throughput` ran on `48a8698c` and `e88076d9` in turn, three times each. The servers took in 69, 69 and 73 million values a CPU-second, against 105, 105 and 107: **1.5 times,** where a busy machine had shown 1.9.
 The library gave 96, 97 and 101, against 167, 167 and 174: 1.7 times. Both miss the bar of 2.5. The coordinators took 21 to 24 CPU-seconds in both, which is now an eighth of the whole.
+
+## Beside 0.5.0
+
+**Both bars are missed.** `scripts/bench throughput --cells 125000` ran on `dea97ece` and `881c48ad` in turn, three times each, on an idle EPYC of 32 cores (a Zen 3). That is half of the usual cells, with all 4,000 runs.
+The old commit was given the new harness and solver, and the sink was not timed. Every answer passed its check. The table gives every trial in its order, and the ratio of the medians.
+
+| | `dea97ece` | `881c48ad` | Ratio | Bar |
+|---|---|---|---|---|
+| **The default:** million values a server CPU-second | 87.9, 91.3, 88.2 | 104, 100, 118 | 1.18 | **1.4: missed** |
+| The ranks' CPU-seconds | 93, 90, 93 | 92, 95, 81 | 0.99 | |
+| The coordinators' | 19.6, 19.0, 19.7 | 4.0, 4.1, 3.2 | 0.20 | |
+| `ack_p99_s` | 1.80, 1.64, 1.95 | 2.13, 2.00, 1.63 | 1.11 | **No worse: missed,** though the ranges overlap |
+| The servers' memory, GB | 3.88, 3.92, 3.98 | 3.88, 3.93, 3.84 | 0.99 | No worse |
+| Million values a CPU-second of the library | 147, 151, 148 | 190, 188, 218 | 1.29 | |
+| `disk_written_share` | 0.228, 0.231, 0.227 | 0.224, 0.227, 0.227 | | **0.22: missed** at this size |
+| `disk_peak_share` | 0.0278, 0.0274, 0.0285 | 0.0286, 0.0276, 0.0273 | | 0.03 |
+| **`--error 2`:** million values a server CPU-second | 34.4, 36.0, 34.8 | 37.7, 37.4, 40.8 | 1.08 | **1.6: missed** |
+| The ranks' CPU-seconds | 268, 255, 264 | 259, 261, 240 | 0.98 | |
+| The coordinators' | 22.2, 21.5, 22.3 | 5.2, 5.2, 4.5 | 0.23 | |
+| `ack_p99_s` | 3.71, 3.59, 3.75 | 3.89, 3.54, 3.51 | 0.95 | No worse |
+| The servers' memory, GB | 4.67, 4.69, 4.77 | 4.68, 4.86, 4.83 | 1.03 | **No worse: missed,** though the ranges overlap |
+| Million values a CPU-second of the library | 140, 146, 139 | 189, 187, 207 | 1.35 | |
+
+No run was handed off in any trial. In the last trial of the new commit everything was faster, the library too, so that was probably the machine.
+
+**The ranks are no faster than they were, and the gain is the coordinators'.** Theirs is a cost for each run, so half of the cells doubles its weight, and the whole study would show smaller ratios.
+Much of it comes from [keys that neighbours share](cost-of-a-run.md#keys-from-a-neighbour), which a run that has its nodes to itself does not gain.
+[An earlier comparison](faster-default-and-error.md#beside-050) found the same of the ranks. [The write path's entry](binned-write-path.md#before-release-060) has the same trials at 1 cm.
