@@ -137,12 +137,13 @@ Replayed replay(const study::StudyDirectory& original, const study::Study& study
                                       (asks_to_continue(status, study.runs.continue_codes) ||
                                        work_dirs.has_paused(id)) &&
                                       work_dirs.may_continue(id);
-    work_dirs.release(id, false);
     if (goes_on) {
+      work_dirs.release(id, false);
       say(lacked ? fmt::format("It starts again, since {}.", *lacked)
                  : "It goes on in another job.");
       continue;
     }
+    work_dirs.release_with_inputs(id);
     move_out(fs::canonical(spec.work_dir), into);
     return {has_finished, has_finished && status.wait_status == 0, status.how};
   }

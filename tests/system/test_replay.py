@@ -198,3 +198,22 @@ def test_a_packed_run_is_replayed_in_an_allocation(make_cluster: MakeCluster) ->
     cluster.environment["QUORRA_NODEFILE"] = str(cluster.home.parent / "nodes")
     cluster.quorra(*replay)
     assert (cluster.home / "again/depth.npy").exists()
+
+
+def test_a_replay_keeps_its_own_copies_of_what_it_was_given_and_nothing_else(
+    make_cluster: MakeCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    cluster, into = templated_study(make_cluster), tmp_path_factory.mktemp("replays") / "one"
+    for folder in "results", "trial":
+        (cluster.home / folder).mkdir()
+    for name in "overtopping.csv", "trial/valley.sww":
+        (cluster.home / name).write_text("of an old trial")
+    cluster.revise({"runs": {"links": ["bed.txt", "results"]}})
+    cluster.up().quorra("invite", cluster.home / "host-2.invitation")
+    cluster.quorra("replay", "0", "--into", into)
+    kept = {one.name for one in into.iterdir()} - {".replay", "study.toml"}
+    assert kept == {"bed.txt", "case.txt", "depth.npy", "results", "solver.log", "solver.py"}
+    for text in cluster.secret, "of an old trial":
+        assert not any(text.encode() in file.read_bytes() for file in files_in(into))
+    (into / "bed.txt").write_text("3")
+    assert (cluster.home / "bed.txt").read_text() == "2"

@@ -21,12 +21,21 @@ def test_an_ordinary_study_keeps_each_log_in_its_work_directory(make_cluster: Ma
     cluster.run()
     left = {one.name for one in (cluster.dir / "runs/0/1").iterdir()}
     (note,) = (name for name in left if name.startswith(".uncopied-inputs-"))
-    assert left == {"solver.log", "solver.py", "case", note}
+    assert left == {"solver.log", note}
     assert [one.name for one in cluster.dir.glob("launcher/trees/*")] == ["1-1"]
     assert cluster.quorra("log", "1").stdout == "attempt 2\n"
     assert "AssertionError" in cluster.quorra("log", "1", "--attempt", "1").stdout
     assert "run 2 has no log" in cluster.quorra("log", "2", check=False).stderr
-    assert planned_inodes(cluster) == 10
+    assert planned_inodes(cluster) == 8
+
+
+def test_no_ended_attempt_leads_to_an_original(make_cluster: MakeCluster) -> None:
+    lines = "assert os.environ['QUORRA_ATTEMPT'] == '2'\nsend(run)"
+    cluster = study_of(make_cluster, lines, max_attempts=2)
+    cluster.run()
+    entries = [one for attempt in cluster.dir.glob("runs/*/*") for one in attempt.iterdir()]
+    assert len(entries) >= 4
+    assert [one for one in entries if not one.resolve().is_relative_to(cluster.dir)] == []
 
 
 # The first runs to start each do one of these. All others wait until the study is stopped.

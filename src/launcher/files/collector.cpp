@@ -44,37 +44,54 @@ std::string remark_on_kept(const fs::path& file, const fs::path& original, const
       file.lexically_normal().string(), original.string(), why);
 }
 
-// It follows no link that the run may have put in the place of a folder.
+// Or as finish left it, in the place of a dead end.
+bool is_unwritten(const fs::path& work_dir, const fs::path& copy, const Placed& placed) {
+  return have_same_bytes(copy, placed.original) ||
+         (placed.kind == Placed::Kind::kDeadEnd &&
+          study::is_as_opened(work_dir, copy, placed.original));
+}
+
+// All but the inputs that the run was given: dead ends, their canaries, and the folders they are
+// in.
+std::vector<Placed> without_inputs(std::vector<Placed> placed) {
+  std::set<fs::path> wanted;
+  for (const Placed& one : placed) {
+    if (one.kind != Placed::Kind::kDeadEnd && !one.path.ends_with(study::kCanary)) continue;
+    for (fs::path path = one.path; !path.empty() && wanted.insert(path).second;)
+      path = path.parent_path();
+  }
+  std::erase_if(placed, [&](const Placed& one) { return !wanted.contains(one.path); });
+  return placed;
+}
+
+}  // namespace
+
 void remove_unchanged(const fs::path& work_dir, const std::vector<Placed>& placed) {
   using Kind = Placed::Kind;
   const auto at = [&](const Placed& one) {
     return reach_name((work_dir / one.path).lexically_normal());
   };
   std::vector<std::string> replaced;
-  std::vector<const Placed*> last;
+  std::vector<const Placed*> folders;
   for (const Placed& one : placed) {
     const auto holds_it = [&](const std::string& folder) { return is_within(one.path, folder); };
     if (one.path.empty() || std::ranges::any_of(replaced, holds_it)) continue;
     std::error_code gone;
     const fs::file_status status = fs::symlink_status(at(one), gone);
-    if (one.kind == Kind::kNamed || (one.kind == Kind::kFolder && fs::is_directory(status))) {
-      last.push_back(&one);
+    if (one.kind == Kind::kFolder && fs::is_directory(status)) {
+      folders.push_back(&one);
     } else if (one.kind == Kind::kFolder || one.kind == Kind::kTemplate) {
       if (fs::is_symlink(status)) replaced.push_back(one.path);
     } else if (one.kind == Kind::kDeadEnd) {
-      if (!fs::is_regular_file(status)) fs::remove(at(one), gone);  // a folder, only if empty
+      if (!fs::is_regular_file(status) || is_unwritten(work_dir, at(one), one))
+        fs::remove(at(one), gone);  // a folder, only if empty
     } else if (one.kind == Kind::kFile && fs::is_regular_file(status) &&
                study::FileState::of(at(one)) == one.state) {
       ::unlink(at(one).c_str());
     }
   }
-  for (const Placed* one : last | std::views::reverse) {
-    std::ignore = one->kind == Kind::kNamed ? ::symlink(one->original.c_str(), at(*one).c_str())
-                                            : ::rmdir(at(*one).c_str());
-  }
+  for (const Placed* one : folders | std::views::reverse) ::rmdir(at(*one).c_str());
 }
-
-}  // namespace
 
 bool is_quorras(const std::string& name) {
   constexpr std::array kStarts = {".quorra-",      ".attempt-",          ".attaches-late",
@@ -114,7 +131,7 @@ class Collector::Removal {
     // Without it, nothing is known to be Quorra's own.
     if (!record || record->empty()) return collector_.forget(id_);
     auto placed = decode<std::vector<Placed>>(bytes_of(*record));
-    for (const Placed& one : placed) placed_[one.path] = &one;  // a kNamed comes before its own
+    for (const Placed& one : placed) placed_[one.path] = &one;
     const Placed* const top = placed_.contains("") ? placed_.at("") : nullptr;
     if (top) inner_ = way_to(top->original, placed);
     if (top) follow_move(top->original, placed);
@@ -144,7 +161,7 @@ class Collector::Removal {
     for (const auto& [listed_in, moves] : results_) move_all(listed_in, moves);
     for (const fs::path& note : notes_) fs::remove_all(reach(note));
     for (const fs::path& folder : folders_) ::rmdir(reach(folder).c_str());
-    leave_work_dir(placed, is_of_a_large_study);
+    leave_work_dir(is_of_a_large_study);
     if (!kept_.empty()) collector_.remark(id_, kKept, kept_);
     remark_on_top();
     if (!replaced_.empty()) {
@@ -161,7 +178,7 @@ class Collector::Removal {
   using Moves = std::vector<std::pair<fs::path, fs::path>>;  // each folder before its contents
 
   // Only a run that has left files of its own needs more than its log.
-  void leave_work_dir(const std::vector<Placed>& placed, bool is_of_a_large_study) {
+  void leave_work_dir(bool is_of_a_large_study) {
     const fs::path log = work_dir_ / kLogName;
     const auto is_the_runs = [&](const fs::path& path) {
       return !is_quorras(path.filename()) || fs::is_directory(fs::symlink_status(reach_name(path)));
@@ -175,10 +192,6 @@ class Collector::Removal {
       ::rmdir(reach(work_dir_).c_str());
       ::rmdir(reach(work_dir_.parent_path()).c_str());
       return;
-    }
-    for (const Placed& one : placed) {
-      if (one.kind == Placed::Kind::kNamed && !collector_.removes_work_dirs_)
-        std::ignore = ::symlink(one.original.c_str(), reach(work_dir_ / one.path).c_str());
     }
     // The run may have recorded the path that it had.
     if (!inner_.empty() && (has_files || !results_.empty())) {
@@ -196,13 +209,7 @@ class Collector::Removal {
     const fs::file_status status = fs::symlink_status(reach(path));
     return fs::is_directory(status)
                ? list_folder(path).empty()
-               : fs::is_regular_file(status) && is_unwritten(path, *found->second);
-  }
-
-  bool is_unwritten(const fs::path& copy, const Placed& placed) const {
-    return have_same_bytes(copy, placed.original) ||
-           (placed.kind == Placed::Kind::kDeadEnd &&
-            study::is_as_opened(work_dir_, copy, placed.original));
+               : fs::is_regular_file(status) && is_unwritten(work_dir_, path, *found->second);
   }
 
   // A folder on the way that was given as a link has the short name.
@@ -260,8 +267,7 @@ class Collector::Removal {
       throw FileError("move", inner_, errno);
   }
 
-  // A folder at the top is reached through its descriptor. Another launcher may be doing this too,
-  // and ends by putting a link to the original in that folder's place.
+  // A folder at the top is reached through its descriptor. Another launcher may be doing this too.
   fs::path inside(const fs::path& folder) {
     if (folder.empty()) return work_dir_;
     const fs::path first = *folder.begin() == ".." ? side_ : *folder.begin();
@@ -311,7 +317,7 @@ class Collector::Removal {
                      ? was(Placed::Kind::kPipe)
                      : (was(Placed::Kind::kFile) || was(Placed::Kind::kDeadEnd)) &&
                            (study::FileState::of(path) == placed->state ||
-                            is_unwritten(path, *placed))) {
+                            is_unwritten(work_dir_, path, *placed))) {
         fs::remove(reach(path));
       } else if (placed) {
         note_change(*placed, placed->original);
@@ -491,12 +497,13 @@ void Collector::collect(JobId id, bool is_of_a_large_study) {
   }));
 }
 
-void Collector::forget(JobId id) const {
+void Collector::forget(JobId id, bool keeps_inputs) const {
   const fs::path work_dir = runs_ / std::to_string(id.run) / std::to_string(id.attempt);
   try {
     stock_.drop((work_dir / side_mirror_of(work_dir)).lexically_normal());
     const std::string record = read_file(record_of(id)).value_or("");
-    remove_unchanged(work_dir, decode<std::vector<Placed>>(bytes_of(record)));
+    const auto placed = decode<std::vector<Placed>>(bytes_of(record));
+    remove_unchanged(work_dir, keeps_inputs ? without_inputs(placed) : placed);
   } catch (const std::runtime_error&) {  // there is no record, or no tree
   }
   ::unlink(reach(record_of(id)).c_str());

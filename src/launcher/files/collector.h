@@ -37,8 +37,7 @@ struct Placed {
     kPipe,
     kTemplate,
     kDeadEnd,
-    kNamed,        // besides its own record. A link to the original is left in its place
-    kTop,          // the work directory, whose new files are the run's own
+    kTop = 7,      // the work directory, whose new files are the run's own
     kSparedTop,    // but they may be results, so runs.remove_work_dirs leaves them
     kTopWithCode,  // nothing shows that, but the user's code may write beside itself. Large ones
                    // stay
@@ -49,6 +48,10 @@ struct Placed {
   study::FileState state;
   QUORRA_FIELDS(path, original, kind, state)
 };
+
+// Leaves only what the run has made or changed. It follows no link that the run may have put in the
+// place of a folder. Throws FileError.
+void remove_unchanged(const std::filesystem::path& work_dir, const std::vector<Placed>& placed);
 
 // It keeps its records in the study's directory, for all the study's launchers. Only one thread may
 // use it. Its calls throw FileError.
@@ -64,7 +67,8 @@ class Collector {
   // On another thread. The attempt has counted, and its last process has gone.
   void collect(JobId id, bool is_of_a_large_study);
   // The attempt will never count, so its log, its templates and all that it wrote stay there.
-  void forget(JobId id) const;
+  // Its unchanged inputs stay only if it `keeps_inputs`. Nothing takes their place.
+  void forget(JobId id, bool keeps_inputs = false) const;
   void wait();
 
   // For the report, which has each kind of remark once, and says of how many runs it is true.

@@ -12,11 +12,10 @@ constexpr uint64_t kInodesBesideATree = 8;
 
 }  // namespace
 
-// A counted run keeps two folders, its log, a note, and a link for its script and each listed
-// input.
+// A counted run keeps two folders, its log, a note and its templates.
 uint64_t inodes_left_by_runs(const study::RunsSpec& runs) {
   if (runs.command.empty() || runs.remove_work_dirs) return 0;
-  const uint64_t own = 5 + runs.links.size() + runs.templates.size();
+  const uint64_t own = 4 + runs.templates.size();
   return runs.count > kMostRunsWithFolders && runs.templates.empty() ? 0 : own * runs.count;
 }
 

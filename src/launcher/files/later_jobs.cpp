@@ -303,8 +303,7 @@ void begin_job(const fs::path& work_dir, const fs::path& tree, const std::vector
   std::vector<Placed> folders;
   for (const Placed& one : from_the_work_dir(work_dir, tree, placed)) {
     if (one.kind == Kind::kFile || one.kind == Kind::kDeadEnd) start.copies.push_back(one);
-    if (one.kind == Kind::kFile || one.kind == Kind::kDeadEnd || one.kind == Kind::kNamed ||
-        one.path.ends_with(study::kCanary))
+    if (one.kind == Kind::kFile || one.kind == Kind::kDeadEnd || one.path.ends_with(study::kCanary))
       continue;
     start.others.add(one.path, start.others.digest_of(work_dir / one.path));
     if (type_of(work_dir / one.path) == fs::file_type::directory) folders.push_back(one);

@@ -111,14 +111,11 @@ class Maker {
     pieces_[piece.spot] = piece;
   }
 
-  void record(const std::string& spot, const std::string& original, Placed::Kind kind,
-              const Node& node) {
+  void record(const std::string& spot, const std::string& original, Placed::Kind kind) {
     const size_t start = std::min(spot.size(), (home_ / "").native().size());
     const std::string path = is_within(spot, home_) ? spot.substr(start)
                              : spot == "/"          ? site_.side.native()
                                                     : site_.side.native() + short_.of(spot);
-    if (node.need >= Need::kNamed && !original.empty() && fs::path(spot).parent_path() == home_)
-      tree_.placed.push_back({path, original, Placed::Kind::kNamed});
     tree_.placed.push_back({path, original, kind});
   }
 
@@ -130,7 +127,7 @@ class Maker {
     if (node.fate == Fate::kTemplate || node.fate == Fate::kPipe) {
       own_files_.emplace_back(spot, &node);
       const bool is_pipe = node.fate == Fate::kPipe;
-      return record(spot, "", is_pipe ? Placed::Kind::kPipe : Placed::Kind::kTemplate, node);
+      return record(spot, "", is_pipe ? Placed::Kind::kPipe : Placed::Kind::kTemplate);
     }
     fs::path target = node.text;
     if (node.fate == Fate::kLink && (target.is_absolute() || spot != path)) {
@@ -145,7 +142,7 @@ class Maker {
     if (node.is_second_name && plan_.nodes().at(node.text).fate == Fate::kFolder) target /= ".";
     add({spot, Type::kLink, target});
     record(spot, node.fate == Fate::kShared || node.is_second_name ? node.text : path,
-           Placed::Kind::kLink, node);
+           Placed::Kind::kLink);
   }
 
   void place_folder(const std::string& path, const std::string& spot, const Node& node) {
@@ -157,17 +154,17 @@ class Maker {
     if (node.depth == Depth::kWay) watched_[spot] = fs::path(path) / ".";
     if (path == home_ && (is_template || node.need < Need::kNamed)) {
       const bool spares = site_.spares_the_top && !is_template;
-      return record(spot, path, spares ? Placed::Kind::kSparedTop : Placed::Kind::kTop, node);
+      return record(spot, path, spares ? Placed::Kind::kSparedTop : Placed::Kind::kTop);
     }
     record(spot, is_template ? "" : path,
-           is_template ? Placed::Kind::kTemplate : Placed::Kind::kFolder, node);
+           is_template ? Placed::Kind::kTemplate : Placed::Kind::kFolder);
   }
 
   // The members of a series are names of one link, so that there is only one to check.
   void place_dead_end(const fs::path& path, const fs::path& spot, const Node& node) {
     using Kind = study::DeadEnd::Kind;
     const std::string& stands_for = node.text;
-    record(spot, path, Placed::Kind::kDeadEnd, {});
+    record(spot, path, Placed::Kind::kDeadEnd);
     with_dead_ends_[spot.parent_path()] = path.parent_path();
     const bool is_alike = node.is_one_of_a_series(path);
     if (is_alike && series_.contains(stands_for)) {
@@ -241,7 +238,7 @@ class Maker {
     } else if (size > kAlwaysCopiedBytes && node.need != Need::kForThisRun) {
       wanted_.push_back(path);
     }
-    record(spot, path, Placed::Kind::kFile, node);
+    record(spot, path, Placed::Kind::kFile);
     copies_.emplace_back(tree_.placed.size() - 1, spot);
     if (path == site_.table) return;
     add({spot, Type::kCopy, path, node.mode, node.state, false, is_private(node),
@@ -258,12 +255,12 @@ class Maker {
       }
       const fs::path canary = fs::path(spot) / study::kCanary;
       add({.spot = canary, .mode = 0700});
-      record(canary, "", Placed::Kind::kFolder, {});
+      record(canary, "", Placed::Kind::kFolder);
       watched_[canary] = original;
     }
     watched_["/"] = study::kWalkedFromOutside;
     for (const auto& [spot, original] : watched_) pieces_.at(short_.of(spot)).is_watched = true;
-    record(bait_, "", Placed::Kind::kDeadEnd, {});
+    record(bait_, "", Placed::Kind::kDeadEnd);
     add({bait_, Type::kDeadEnd, study::kNowhere});
   }
 

@@ -39,6 +39,8 @@ class WorkDirs : public Workspace {
     if (restarts_) restarts_->give_up(run);
   }
   void release(JobId id, bool counted) override;
+  // Instead of release(), for a replay: the directory keeps what the run was given or wrote.
+  void release_with_inputs(JobId id) const { collector_.forget(id, true); }
   std::vector<JobId> unreleased() const override { return collector_.expected(); }
   CommandState command_of(JobId id) const override;
   bool hold_back(JobId id, const std::vector<uint64_t>& open_files) override;

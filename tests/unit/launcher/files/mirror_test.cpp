@@ -357,7 +357,7 @@ TEST_F(MirrorTest, ACollectionThatIsDoneAgainTakesNothingOfTheUsers) {
                                     (dir_ / "runs/0/1/common.").native()));
     EXPECT_EQ(users_files(), expected);
     EXPECT_FALSE(exists(symlink_status(spec.work_dir / "case")));
-    EXPECT_TRUE(is_symlink(spec.work_dir / "deck")) << "the copies take no room";
+    EXPECT_FALSE(exists(symlink_status(spec.work_dir / "deck"))) << "the copies take no room";
   }
 }
 
