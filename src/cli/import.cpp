@@ -12,6 +12,7 @@
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
+#include "study/directory/trust.h"
 #include "study/mesh/solver_file.h"
 #include "study/sampling/saved_table.h"
 
@@ -106,7 +107,11 @@ int import_runs(const std::string& path, const ImportOptions& options) {
                         {"as_new", options.as_new},
                         {"has_begun", study::StudyDirectory::holds_study(path)}};
   if (!options.table.empty()) job["table"] = rows_in(options.table, keys);
-  if (!options.from.empty()) job["mesh"] = mesh_of(study::StudyDirectory(options.from));
+  if (!options.from.empty()) {
+    const study::StudyDirectory source(options.from);
+    study::Trust(source.path()).check_entry(source.path() / "import", 1);
+    job["mesh"] = mesh_of(source);
+  }
   if (options.absolute_error) job["of_new_fields"]["absolute_error"] = *options.absolute_error;
   if (options.missing) job["of_new_fields"]["missing"] = *options.missing;
   if (study::StudyDirectory::holds_study(path)) {
@@ -118,7 +123,6 @@ int import_runs(const std::string& path, const ImportOptions& options) {
     }
   } else {
     job["has_command"] = bool(keys["runs"]["command"]);
-    study::StudyDirectory::check_vacant(path);
   }
   become_python(study::feed_command("importing"),
                 std::to_string(file_to_inherit(bytewise(job).dump())));

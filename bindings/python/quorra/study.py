@@ -143,10 +143,12 @@ class Study:
 
 
 def lock_folder(folder: Path, use: str) -> int:
-    """Makes it, and the study's directory above it. Closing the result frees the lock."""
-    folder.parent.mkdir(0o700, parents=True, exist_ok=True)
-    folder.mkdir(exist_ok=True)
-    lock = os.open(folder / "lock", os.O_WRONLY | os.O_CREAT, 0o600)
+    """Makes and checks it, and the study's directory above it. Call it before using either.
+
+    Closing the result frees the lock.
+    """
+    run_program(folder.parent, "take-folder", folder.name, refusal=BadInput)
+    lock = os.open(folder / "lock", os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     try:
         fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # which no forked worker inherits
     except OSError:
@@ -199,7 +201,9 @@ class _Here(Executor):
 
 def replace_text(file: Path, text: str) -> None:
     draft = file.with_suffix(".new")
-    with draft.open("w", encoding="utf-8") as stream:
+    draft.unlink(missing_ok=True)
+    descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644)
+    with open(descriptor, "w", encoding="utf-8") as stream:
         stream.write(text)
         stream.flush()
         os.fsync(stream.fileno())

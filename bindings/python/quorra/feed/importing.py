@@ -99,6 +99,9 @@ class _Import:
         self._folder = self._directory / FOLDER
         _check_partial(job["keys"], job["study_file"])
         job["keys"] = _with_paths_from(Path(job["study_file"]).absolute().parent, job["keys"])
+        lock_folder(self._folder, "an import")
+        if (self._directory / "identity").exists() and not job["has_begun"]:
+            raise BadInput(f"a study has just begun in {self._directory}. Repeat the command.")
         self._record = self._saved_record()
         is_planned = "count" in job["keys"].get("runs", {})
         self._has_own_file = is_planned or (job["has_begun"] and not self._record.keys)
@@ -110,10 +113,6 @@ class _Import:
         found = self._find()
         if "table" in self._job and not self._has_own_file:
             self._give_inputs(found)
-        lock_folder(self._folder, "an import")
-        if (self._directory / "identity").exists() and not self._job["has_begun"]:
-            raise BadInput(f"a study has just begun in {self._directory}. Repeat the command.")
-        self._record = self._saved_record()
         is_up = self._job["has_begun"] and self._api().is_running()
         self._was_up = not take_servers(self._directory, is_up, self._at_exit)
         if is_up:
