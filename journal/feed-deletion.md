@@ -19,5 +19,4 @@ A file that a local process is reading waits, and one with a second hard link is
 ## Whether a file is output
 
 With a command, or under the launcher, the feed knows when the run began. By hand it does not, and the files' times say little once they have been copied.
-So it deletes the files that the pattern names, and their pieces. A file of an XDMF file's arrays goes only if it has the same name, but for digits and punctuation,
-and holds all that is sent or an array that changes. A pattern with one step beside other patterns stays, since a bed looks like that. So does [what may be an initial state](bugs/feed-by-hand-deletes-an-initial-state.md). The cost is some output that is left, and named.
+Guesses from the files' names and from pauses between their times [still deleted inputs](bugs/feed-by-hand-deletes-an-initial-state.md). So it deletes only the files that the user names with `--outputs`.

@@ -1,18 +1,16 @@
-# `quorra feed --delete` removed an initial state
+# `quorra feed --delete` removed a solver's starting states
 
-**How it showed.** A solver read `out-0.h5`, a year old, and wrote the later steps. Fed afterwards, all of `out-*.h5` were deleted.
+**How it showed.** A solver read `out-0.h5`, a year old, and wrote the later steps. Fed afterwards, all of `out-*.h5` were deleted. After a first fix, a solver that began from `out-0.h5` and `out-1.h5` still lost the second.
 
-**Found by.** A model-run test of [what may be deleted](../feed-deletion.md).
+**Found by.** A model-run test of [what may be deleted](../feed-deletion.md), and then a model's test of 0.6.0.
 
-**Cause.** Without a command, every file that the pattern named was taken for output.
+**Cause.** Without a command, the feed did not see who wrote the files, so it guessed.
 
-**Fix.** The first file of a series always stays, and is named, unless the launcher knows that the attempt wrote it. So do all before the first pause of over 2 s,
-or before one of ten times the usual interval, as when a run goes on from an earlier run's files.
+**What failed.** The first fix spared the first file of a series, and all before a pause in the files' times. But an input that was written at the pace of the output is a step by every sign that a file has.
 
-**A wrong guess.** At first a series whose times all followed within 2 s was taken for a copy, and deleted whole. But a script that writes an initial state, and at once runs a quick solver, leaves the same times.
+**Fix.** A feed without a command deletes only what the launcher's attempt wrote, or what the user names with `--outputs`. It says what it has left, and names that option. The guesses from pauses and from names are gone.
+An archive that the launcher only feeds is not the attempt's output either.
 
-**Limit.** A second input in the series, written at just the pace of the output, is one of this run's steps by every sign that a file has. Only a feed that starts the solver, or runs under the launcher, can know better.
+**Cost.** A script that feeds by hand with `--delete` frees no space until it has `--outputs`.
 
-**Cost.** By hand, the first file stays even if it is output.
-
-**Test.** `test_by_hand_an_initial_state_stays`, in `tests/system/test_feed_deletion.py`.
+**Test.** `test_by_hand_only_the_files_that_the_user_names_are_deleted`, in `tests/system/test_feed_deletion.py`.

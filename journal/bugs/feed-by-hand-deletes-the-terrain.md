@@ -9,5 +9,4 @@
 
 **Fix.** Where nothing shows when the run began, [only what is plainly output](../feed-deletion.md) is deleted, and the feed names what it spared.
 
-**Test.** `test_by_hand_only_plain_companions_go_with_an_xdmf_file` and `test_by_hand_a_bed_that_is_a_field_of_its_own_stays`, in
-`tests/system/test_feed_deletion.py`.
+**Test.** `test_by_hand_only_the_named_arrays_go_with_an_xdmf_file`, in `tests/system/test_feed_deletion.py`. That guess has since [given way to `--outputs`](feed-by-hand-deletes-an-initial-state.md).

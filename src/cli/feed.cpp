@@ -33,6 +33,7 @@ constexpr Seconds kMostTimeToClose = std::chrono::seconds(30);
 struct FeedOptions {
   std::vector<std::string> sources;
   std::vector<std::string> command;
+  std::vector<std::string> outputs;
   std::string ids;
   std::string ended;
   std::string study_file;
@@ -191,6 +192,7 @@ int feed(const std::string& path, const FeedOptions& options) {
       {"command", options.command},
       {"ids", options.ids},
       {"delete", options.remove && !study::is_a_replay(directory.path())},
+      {"outputs", options.outputs},
       {"own_files", options.own_files},
       {"preview", options.preview},
       {"dir_is_scratch", has_file},
@@ -240,7 +242,13 @@ Command::Action define(CLI::App& app) {
   // Keeps only about two steps of each run on disk. Off because the files are the user's, and
   // cannot be had back. Turn it on if the runs' output would fill the disk. See journal/feed.md and
   // journal/bugs/feed-delete-deletes-solvers-inputs.md.
-  app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
+  CLI::Option* const remove =
+      app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
+  app.add_option("--outputs", options->outputs,
+                 "For --delete, if the feed did not see the solver run: files that it wrote")
+      ->type_name("PATTERN")
+      ->allow_extra_args(false)
+      ->needs(remove);
   // Shows a wrong order, time or mesh before any run counts, in about the time of a feed. Off
   // because it sends nothing. Turn it on for one run's files before a study begins. See
   // journal/feed.md.

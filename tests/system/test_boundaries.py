@@ -22,7 +22,6 @@ from support.studies import check_live, play, synthetic_study
 from support.viewer import page_link
 from system.test_continued_inputs import study_of as continued_study
 from system.test_feed_every_way import SECONDS, STUDY
-from system.test_feed_mistakes import GRID, feed, folder_of
 from system.test_feed_preview import preview
 from system.test_feed_units import takes
 from system.test_looks import ENTRIES, WALKS
@@ -136,20 +135,6 @@ def test_times_that_are_all_off_by_one_factor_are_refused_only_if_they_have_unit
 def test_a_datum_and_a_zero_of_direction_are_not_checked() -> None:
     assert takes("m NAP", "m TAW") and not takes("m NAP", "ft TAW")
     assert takes("degrees from north", "degrees from east")
-
-
-def test_by_hand_delete_takes_an_input_that_looks_like_a_later_step(
-    make_cluster: MakeCluster,
-) -> None:
-    cluster = make_cluster(GRID | {"steps": 3, "fields": {"depth": {}}}).up()
-    folder = folder_of(cluster, 0)
-    for name in "out-0", "out-1", "out-2", "restart":  # nothing says that the first two are inputs
-        with h5py.File(folder / f"{name}.h5", "w") as file:
-            file["depth"] = np.ones(cluster.study["cells"])
-    subprocess.run(["touch", "-d", "2023-01-01", *folder.iterdir()], check=True)
-    done = feed(cluster, 0, "--field=depth=out-*.h5", "--delete")
-    assert done.returncode == 0, done.stderr
-    assert sorted(one.stem for one in folder.iterdir()) == ["out-0", "restart"]
 
 
 @pytest.mark.parametrize("text, status", [("END", 0), ("STORM OVER", 2)])

@@ -311,8 +311,8 @@ def test_files_that_are_fed_afterwards_are_deleted_only_if_the_run_counts(
 ) -> None:
     environment = os.environ | {"QUORRA_RUN": str(next(RUNS))}
     subprocess.run(f"{WRITE} vtu", shell=True, cwd=tmp_path, env=environment, check=True)
-    for steps, code, left in ("@1:", 2, 3), ("", 0, 1):  # the first may be an initial state
-        command = cluster.command("feed", VTU + steps, "--delete", "--own-files")
+    for steps, code, left in ("@1:", 2, 3), ("", 0, 0):
+        command = cluster.command("feed", VTU + steps, "--delete", "--outputs=*", "--own-files")
         assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == code
         assert len(list(tmp_path.iterdir())) == left
 

@@ -46,54 +46,34 @@ def test_a_file_is_not_emptied_under_a_reader_or_another_name() -> None:
 
 
 @pytest.mark.parametrize(
-    "steps, left",
-    [
-        (["level=out"], ""),
-        (["level=out", "level=out_1"], ""),
-        (["level=out bed=terrain"], "out terrain"),
-        (["level=results bed=out"], "out results"),
-        (["level=out bed=terrain"] * 2, "terrain"),
-        (["level=initial", "level=out"], "initial"),
-    ],
+    "outputs, left",
+    [([], "out.bin out.xmf terrain.bin"), (["out.xmf", "out.bin"], "terrain.bin")],
 )
-def test_by_hand_only_plain_companions_go_with_an_xdmf_file(steps: list[str], left: str) -> None:
-    text, arrays = "", set()
-    for step, words in enumerate(steps):
-        for array, file in (word.split("=") for word in words.split()):
-            arrays.add(array)
-            Path(f"{file}.bin").touch()
-            item = f'<DataItem Format="Binary" Seek="{step}">{file}.bin</DataItem>'
-            text += f'<Grid><Attribute Name="{array}">{item}</Attribute></Grid>'
-    Path("out.xmf").write_text(f"<Xdmf><Domain>{text}</Domain></Xdmf>")
-    series = Series("out.xmf", delete=True, ids="", since=0, arrays=arrays)
+def test_by_hand_only_the_named_arrays_go_with_an_xdmf_file(outputs: list[str], left: str) -> None:
+    text = ""
+    for array, file in ("level", "out.bin"), ("bed", "terrain.bin"):
+        Path(file).touch()
+        text += f'<Attribute Name="{array}"><DataItem Format="Binary">{file}</DataItem></Attribute>'
+    Path("out.xmf").write_text(f"<Xdmf><Domain><Grid>{text}</Grid></Domain></Xdmf>")
+    series = Series("out.xmf", delete=True, ids="", since=0, arrays={"level", "bed"})
     assert len(list(series.whole_outputs(True))) == 1
-    assert ("inputs" in series.delete_spent()) == bool(left)
-    assert sorted(os.listdir()) == [f"{one}.bin" for one in left.split()]
+    series.spare_inputs({Path(one).resolve() for one in outputs})
+    assert "inputs" in series.delete_spent()
+    assert sorted(os.listdir()) == left.split()
 
 
-def test_by_hand_a_bed_that_is_a_field_of_its_own_stays(make_cluster: MakeCluster) -> None:
+def test_by_hand_only_the_files_that_the_user_names_are_deleted(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(GRID | {"fields": {"bed": {"steps": 1}, "level": {}}}).up()
-    for name, values in ("bed", TRUE[0]), ("level", TRUE):
-        with h5py.File(folder_of(cluster, 0) / f"{name}.h5", "w") as file:
-            file[name] = values
-    done = feed(cluster, 0, "--field=bed=bed.h5", "--field=level=level.h5", "--delete")
-    assert done.returncode == 0 and "bed.h5 may be one of the solver's inputs" in done.stderr
-    assert os.listdir(folder_of(cluster, 0)) == ["bed.h5"]
-
-
-@pytest.mark.parametrize(
-    "ages, left",
-    [([3e7, 0, 0], 1), ([1200, 600, 0], 1), ([3e7, 3e7, 0], 2), ([1, 0, 0], 1), ([0, 0, 0], 1)]
-    + [([9e4 + 600, 9e4, 1200, 600, 0], 2)],
-)
-def test_by_hand_an_initial_state_stays(
-    make_cluster: MakeCluster, ages: list[float], left: int
-) -> None:
-    cluster = make_cluster(GRID | {"steps": len(ages), "fields": {"depth": {}}}).up()
-    for step, age in enumerate(ages):
-        with h5py.File(path := folder_of(cluster, 0) / f"out-{step}.h5", "w") as file:
-            file["depth"] = TRUE[0] + step
-        os.utime(path, (1.7e9 - age,) * 2)
-    done = feed(cluster, 0, "--field=depth=out-*.h5", "--delete")
-    assert done.returncode == 0 and "out-0.h5 may be one of" in done.stderr
-    assert sorted(os.listdir(folder_of(cluster, 0))) == [f"out-{step}.h5" for step in range(left)]
+    arrays = {"bed": TRUE[0]} | {f"out-{step}": TRUE[step] for step in range(3)}
+    cases: list[tuple[list[str], list[str]]] = [([], []), (["out-[2-9].h5", "notes"], ["out-2.h5"])]
+    for run, (outputs, gone) in enumerate(cases):
+        (folder_of(cluster, run) / "notes").touch()
+        for name, values in arrays.items():
+            with h5py.File(folder_of(cluster, run) / f"{name}.h5", "w") as file:
+                file["a"] = values
+        before = set(os.listdir(folder_of(cluster, run)))
+        options = [f"--outputs={one}" for one in outputs]
+        fields = "--field=bed=bed.h5:a", "--field=level=out-*.h5:a"
+        done = feed(cluster, run, *fields, "--delete", *options)
+        assert done.returncode == 0 and "out-0.h5 may be one of" in done.stderr
+        assert sorted(before - set(os.listdir(folder_of(cluster, run)))) == gone

@@ -103,7 +103,7 @@ def test_delete_leaves_the_solvers_inputs_alone(make_cluster: MakeCluster) -> No
         for step in range(3):
             write_mesh(path := made / f"out-{step}.xdmf", TRUE[step])
             path.write_text(path.read_text().replace("</Grid>", bed + "</Grid>"))
-        feed(cluster, run, "--field=depth=out-*.xdmf:H", "--delete", *command)
+        feed(cluster, run, "--field=depth=out-*.xdmf:H", "--delete", "--outputs=*", *command)
         if command:
             assert_control(cluster, run, TRUE)
         assert (inputs / "terrain.h5").exists(), f"run {run} deleted the study's terrain"
@@ -126,17 +126,17 @@ def test_delete_without_a_command_spares_the_steps_that_were_left_out(
     make_cluster: MakeCluster,
 ) -> None:
     cluster, one_step = make_cluster(KEPT).up(), make_cluster(KEPT | {"steps": 1}).up()
-    cases = [(cluster, "2:", "01"), (cluster, "::2", "013"), (one_step, "last", "0123")]
+    cases = [(cluster, "2:", "01"), (cluster, "::2", "13"), (one_step, "last", "0123")]
     for run, (study, steps, left) in enumerate(cases):
         for step in range(5):
             write_mesh(folder_of(study, run) / f"out-{step}.xdmf", TRUE[0])
-        done = feed(study, run, f"--field=depth=out-*.xdmf:H@{steps}", "--delete")
+        done = feed(study, run, f"--field=depth=out-*.xdmf:H@{steps}", "--delete", "--outputs=*")
         assert run in counted_runs(study), done.stderr
         names = {f"out-{step}.{suffix}" for step in left for suffix in ("xdmf", "h5")}
         assert set(os.listdir(folder_of(study, run))) == names
     with h5py.File(all_steps := folder_of(one_step, 0) / "out.h5", "w") as file:
         file["depth"] = TRUE
-    feed(one_step, 0, "--field=depth=out.h5@last", "--delete")
+    feed(one_step, 0, "--field=depth=out.h5@last", "--delete", "--outputs=*")
     assert 0 in counted_runs(one_step) and all_steps.exists()
 
 
@@ -147,7 +147,9 @@ def test_delete_spares_a_file_of_which_any_field_left_steps_out(
     cluster = make_cluster(KEPT | {"steps": 1, "fields": {"depth": {}, "peak": {}}}).up()
     with h5py.File(all_steps := folder_of(cluster, 0) / "out.h5", "w") as file:
         file["depth"], file["peak"] = TRUE, TRUE.max(axis=0)
-    done = feed(cluster, 0, "--field=depth=out.h5@last", f"--field=peak={peak}", "--delete")
+    done = feed(
+        cluster, 0, "--field=depth=out.h5@last", f"--field=peak={peak}", "--delete", "--outputs=*"
+    )
     assert counted_runs(cluster) == [0], done.stderr
     assert all_steps.exists()
 
@@ -682,5 +684,7 @@ def test_delete_spares_a_file_of_which_one_component_was_left_out(
     cluster = make_cluster(GRID | {"fields": {"u": {"steps": 1}, "v": {}}}).up()
     with h5py.File(out := folder_of(cluster, 0) / "out.h5", "w") as file:
         file["U"] = np.arange(120.0).reshape(3, 20, 2)
-    done = feed(cluster, 0, "--field=u=out.h5:U[0]@last", "--field=v=out.h5:U[1]", "--delete")
+    done = feed(
+        cluster, 0, "--field=u=out.h5:U[0]@last", "--field=v=out.h5:U[1]", "--delete", "--outputs=*"
+    )
     assert done.returncode == 0 and out.exists(), done.stderr

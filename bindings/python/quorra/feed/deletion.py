@@ -3,21 +3,14 @@
 from __future__ import annotations
 
 import contextlib
-import itertools
 import os
-import re
 import secrets
 import stat
-import statistics
 from pathlib import Path
-from typing import Collection
 
-from quorra.feed.output import Part
 from quorra.feed.patterns import matches
 from quorra.feed.sharing import stamp_of
 from quorra.feed.tree import files_below
-
-_AT_ONCE_NS = 2e9
 
 
 def files_near(pattern: str) -> set[Path]:
@@ -26,36 +19,6 @@ def files_near(pattern: str) -> set[Path]:
         Path(one).resolve() for one in (".", *matches(os.path.join(os.path.dirname(pattern), "")))
     }
     return {file for one in folders for file in files_below(one)}
-
-
-def companions(step: Path, parts: Collection[Part], nearby: Collection[Part]) -> set[Path]:
-    """Those files of `parts` that are plainly output, though nobody saw the solver write them.
-
-    One must be named as `step` is, and hold all that is sent, or an array that changes among the
-    `nearby` parts.
-    """
-
-    def is_output(one: Part) -> bool:
-        is_namesake = len({re.sub(r"[\W\d_]", "", it.stem) for it in (step, one.file)}) == 1
-        return is_namesake and (
-            any(it.array == one.array and it != one for it in nearby)
-            or all(it.file == one.file for it in parts)
-        )
-
-    return {one.file for one in parts if one.is_piece or is_output(one)}
-
-
-def initial_states(written: dict[Path, int]) -> list[Path]:
-    """Those of a series, by their times, from which the solver may have begun: the first of
-    several, whenever it was written, and all before its first pause or an unusually long one.
-    """
-    gaps = [abs(later - one) for one, later in itertools.pairwise(written.values())]
-    if not gaps:
-        return []
-    pauses = [at for at, gap in enumerate(gaps, 1) if gap > _AT_ONCE_NS]
-    longest_usual = 10 * statistics.median_low(gaps)
-    unusual = [at for at in pauses if gaps[at - 1] > longest_usual]
-    return [*written][: max([1, *pauses[:1], *unusual])]
 
 
 class Stubs:

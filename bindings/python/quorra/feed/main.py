@@ -22,6 +22,7 @@ from quorra.feed.beginning import check_beginning
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.ending import Ending
 from quorra.feed.ownership import Afterwards, Ownership, Reserved, with_run
+from quorra.feed.patterns import matches
 from quorra.feed.preview import Preview
 from quorra.feed.sender import Sender, misfit_of
 from quorra.feed.series import Series
@@ -180,9 +181,8 @@ def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
             found.update((path.resolve(), (name, one.component)) for name in one.arrays)
     sent = {path for path, _ in whole} - {path for path, _ in partly - whole}
     unsent = {file for series in sources for file in series.files_but(sent)}
-    for series, its_own in sources.items():
+    for series in sources:
         series.spare(unsent)
-        series.spare_inputs(len(sources) > 1 and all(one.steps_read == 1 for one in its_own))
 
 
 def _run_to_its_end(job: dict[str, Any], child: Child, sender: Sender) -> None:
@@ -258,6 +258,9 @@ def feed(job: dict[str, Any], sender: Sender, at_exit: contextlib.ExitStack) -> 
     # Files that were there already may be the only copy of a run, so they stay until it counts.
     if job["delete"] and not job["command"]:
         _spare_unsent(sources)
+        outputs = {Path(it).resolve() for one in job["outputs"] for it in matches(with_run(one))}
+        for series in sources:
+            series.spare_inputs(outputs)
     for series in sources:
         try:
             why = series.delete_spent()

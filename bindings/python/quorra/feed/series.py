@@ -188,11 +188,10 @@ class Series:
     def spare(self, real_paths: Collection[Path]) -> None:
         self._spent = {file for file in self._spent if file.resolve() not in real_paths}
 
-    def spare_inputs(self, is_constant: bool) -> None:
-        """Keeps an initial state, or all of a constant such as a bed, unless the run wrote it."""
-        first = (self._sent_from[path] for path in deletion.initial_states(self._done))
-        doubtful = self._spent if is_constant else self._spent & set().union(*first)
-        self._may_be_inputs |= {one for one in doubtful if not self._ownership.is_new(one)}
+    def spare_inputs(self, outputs: Collection[Path]) -> None:
+        """Keeps all but what the run is known to have written, and the real paths `outputs`."""
+        unnamed = (one for one in self._spent if one.resolve() not in outputs)
+        self._may_be_inputs = {one for one in unnamed if not self._ownership.is_new(one)}
         self._spent -= self._may_be_inputs
 
     def empty_spent(self, others: Collection[Series]) -> None:
@@ -218,7 +217,8 @@ class Series:
         while self._spent:
             self._spent.pop().unlink(missing_ok=True)
         left = sorted(filter(Path.exists, self._may_be_inputs))
-        return f"{left[0]} may be one of the solver's inputs." if left else ""
+        remedy = "Name the files that it wrote, with --outputs PATTERN."
+        return f"{left[0]} may be one of the solver's inputs.\n  {remedy}" if left else ""
 
     def _unread_in_order(self, ended: bool) -> list[Path]:
         # A listing may miss a file that is made meanwhile, but not one that was made before it.
@@ -294,12 +294,7 @@ class Series:
         self._last_parts = parts
         shown_again = {one.file for one in parts if shown[one] > 1} - sent_from
         spent = ({path} | own) - {one.file for one in later_parts} - shown_again
-        if self._delete and not self._since:
-            wanted = [one for one in parts if one.is_piece or one.array in self._arrays]
-            doubtful = (spent & sent_from) - {path} - deletion.companions(path, wanted, shown)
-            self._may_be_inputs |= {one for one in doubtful if not self._ownership.is_new(one)}
         if self._delete:
-            spent -= self._may_be_inputs
             self._spent |= {one for one in spent if self._is_ours(one, path, one in sent_from)}
         return True
 
