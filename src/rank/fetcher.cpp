@@ -110,12 +110,13 @@ void Fetcher::reconcile(bool committing) {
     end_download(it->second);
     it = fetches_.erase(it);
   }
-  for (const auto& [id, shard] : shards_) {
+  for (auto& [id, shard] : shards_) {
     const RankName* source = source_for(id);
     if (!source || !channel_to(*source)) continue;
     Fetch& fetch = fetches_[id];
     fetch.source = *source;
     fetch.store = shard.store();
+    shard.note_checkpoint_elsewhere(fetch.source_checkpoint);
     download_if_due(shard, fetch);
     resume_download(id, fetch);
     ask_for_record(shard, fetch);
@@ -207,8 +208,8 @@ Lane Fetcher::download_lane(ShardId shard) const {
 std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fetch& fetch) const {
   const protocol::LedgerState& ledger = context_.appended();
   // The log after the source's checkpoint is fetched while that checkpoint is still on its way.
-  Epoch have =
-      std::max({shard.stored(), fetch.source_checkpoint, fetch.appending ? fetch.arrived : 0});
+  Epoch have = std::max(
+      {shard.stored(), fetch.source_checkpoint.epoch, fetch.appending ? fetch.arrived : 0});
   have += static_cast<Epoch>(shard.store()->records(ledger, have, ledger.epoch()).size());
   if (have < ledger.epoch()) {
     return wire::GetRecord{shard.id(), have + 1, ledger.at(have + 1).proposal};
@@ -229,6 +230,11 @@ std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fe
 void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {
   if (context_.loop.now() < fetch.resume_at || fetch.appending >= kMostAppending) return;
   if (context_.space.exhausted()) return ask_for_shorter_log(shard, fetch);
+  // Records beyond a gap are of no use without the checkpoint, so they must not take its room.
+  if (fetch.source_checkpoint.epoch > shard.stored() &&
+      !(fetch.download && context_.space.can_spare(bytes_awaited()))) {
+    return;
+  }
   const auto request = next_record(shard, fetch);
   if (!request || request->proposal == fetch.asked) return;
   if (request->epoch + kNearlyCurrent <= context_.appended().epoch() &&
@@ -242,7 +248,7 @@ void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {
 // the answer is only that news.
 void Fetcher::ask_for_shorter_log(const Shard& shard, Fetch& fetch) {
   const std::optional<Epoch> outgrown = shard.outgrown_checkpoint();
-  if (!outgrown || fetch.download || fetch.source_checkpoint > *outgrown) return;
+  if (!outgrown || fetch.download || fetch.source_checkpoint.epoch > *outgrown) return;
   peers_.at(fetch.source).channel->send(wire::GetRecord{shard.id(), 0, 0, outgrown});
   back_off(fetch);
 }
@@ -251,7 +257,7 @@ void Fetcher::ask_for_shorter_log(const Shard& shard, Fetch& fetch) {
 void Fetcher::ask_for_last_count(const Shard& shard, Fetch& fetch) {
   const Time now = context_.loop.now();
   if (!context_.is_idle() || !context_.study_is_at_rest() || now < fetch.news_at ||
-      fetch.download || fetch.source_checkpoint > shard.checkpoint_epoch() ||
+      fetch.download || fetch.source_checkpoint.epoch > shard.checkpoint_epoch() ||
       !shard.log_is_worth_counting()) {
     return;
   }
@@ -276,26 +282,26 @@ void Fetcher::resume_download(ShardId shard, Fetch& fetch) {
 double Fetcher::bytes_awaited() const {
   double bytes = 0;
   for (const auto& [id, fetch] : fetches_) {
-    if (!fetch.download) continue;
-    bytes += std::max(double(shards_.at(id).state_bytes()) - double(fetch.download->offset), 0.0);
+    if (fetch.download) bytes += double(fetch.download->bytes) - double(fetch.download->offset);
   }
   return bytes;
 }
 
 void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
   if (context_.loop.now() < fetch.resume_at || fetch.download ||
-      fetch.source_checkpoint <= shard.checkpoint_epoch() ||
-      fetch.source_checkpoint > context_.appended().epoch()) {
+      fetch.source_checkpoint.epoch <= shard.checkpoint_epoch() ||
+      fetch.source_checkpoint.epoch > context_.appended().epoch()) {
     return;
   }
   const auto downloads = std::ranges::count_if(
       fetches_, [](const auto& entry) { return entry.second.download.has_value(); });
-  const bool pressing = fetch.source_checkpoint > shard.stored() || shard.log_overgrown();
-  if (!context_.has_room_for_checkpoints(double(shard.state_bytes()) + bytes_awaited())) return;
+  const bool pressing = fetch.source_checkpoint.epoch > shard.stored() || shard.log_overgrown();
+  if (!context_.has_room_for_checkpoints(double(fetch.source_checkpoint.bytes) + bytes_awaited()))
+    return;
   if (!pressing && context_.log.lags(bytes_awaited())) return;
   // The disk's reserve has room for no more than the routine ones.
   if (downloads < kMostRoutineDownloads || (pressing && !context_.space.exhausted())) {
-    fetch.download = Download{fetch.source_checkpoint};
+    fetch.download = Download{fetch.source_checkpoint.epoch, fetch.source_checkpoint.bytes};
     ask_for_part(shard.id(), fetch);
   }
 }
@@ -332,7 +338,8 @@ void Fetcher::receive(const RankName& from, wire::Message& message, Buffer paylo
                  [&](const wire::NotHeld& not_held) {
                    Fetch* fetch = fetch_for(not_held.shard);
                    if (!fetch) return;
-                   if (not_held.checkpoint <= fetch->source_checkpoint) back_off(*fetch);
+                   if (not_held.checkpoint.epoch <= fetch->source_checkpoint.epoch)
+                     back_off(*fetch);
                    fetch->source_checkpoint = not_held.checkpoint;
                    fetch->asked = 0;
                    end_download(*fetch);

@@ -39,6 +39,7 @@ class Fetcher {
   // Of a checkpoint, and first of any archives without which that would not count.
   struct Download {
     Epoch epoch = 0;
+    uint64_t bytes = 0;  // of the checkpoint, as its source says
     uint64_t offset = 0;
     std::optional<uint32_t>
         archives_from;  // the run that was last asked for, until the checkpoint is
@@ -50,7 +51,7 @@ class Fetcher {
   struct Fetch {
     RankName source;
     std::shared_ptr<ShardStore> store;
-    Epoch source_checkpoint = 0;
+    wire::Checkpoint source_checkpoint;
     ProposalId asked = 0;
     uint32_t appending = 0;  // transfers that have arrived, and are not yet in the log
     Epoch arrived = 0;       // the last record of those

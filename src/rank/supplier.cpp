@@ -42,7 +42,7 @@ bool Supplier::answer(protocol::ChannelId channel_id, const wire::GetRecord& req
   if (const auto found = shards_.find(request.shard); found != shards_.end()) {
     const Shard& shard = found->second;
     if (request.proposal != 0 && shard.fresh_record().proposal == request.proposal) {
-      inbound_.send(channel_id, wire::Record{shard.id(), shard.checkpoint_epoch()},
+      inbound_.send(channel_id, wire::Record{shard.id(), shard.checkpoint()},
                     shard.fresh_record().pieces);
       return true;
     }
@@ -74,7 +74,7 @@ void Supplier::send_from_log(protocol::ChannelId channel_id, const Shard& shard,
         }
       },
       [this, channel_id, pieces, awaited = lane == Lane::kCommitDisk,
-       reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
+       reply = wire::Record{shard.id(), shard.checkpoint()}](bool) {
         pieces->erase(std::ranges::find_if(*pieces, &Buffer::empty), pieces->end());  // damaged
         if (pieces->empty()) return inbound_.send(channel_id, not_held(reply.shard));
         awaited ? inbound_.send(channel_id, reply, *pieces)
@@ -127,7 +127,7 @@ void Supplier::receive(protocol::ChannelId channel_id, const wire::GetArchives& 
 
 wire::NotHeld Supplier::not_held(ShardId shard) const {
   const auto found = shards_.find(shard);
-  return {shard, found == shards_.end() ? 0 : found->second.checkpoint_epoch()};
+  return {shard, found == shards_.end() ? wire::Checkpoint{} : found->second.checkpoint()};
 }
 
 void Supplier::heartbeat() {
