@@ -6,7 +6,7 @@
 
 #include <sstream>
 
-#include "launcher/files/collector.h"
+#include "launcher/files/run_logs.h"
 #include "platform/os/files.h"
 
 namespace quorra::launcher {

@@ -1,7 +1,7 @@
 #include "launcher/files/collector.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -118,13 +118,15 @@ fs::path side_mirror_of(const fs::path& work_dir) {
                      run.filename().string(), attempt);
 }
 
+fs::path tree_of(const fs::path& work_dir) {
+  return (work_dir / side_mirror_of(work_dir)).lexically_normal();
+}
+
 // One work directory. It follows no link, since a run may have put one in the place of anything.
 class Collector::Removal {
  public:
   Removal(Collector& collector, JobId id)
-      : collector_(collector),
-        id_(id),
-        work_dir_(collector.runs_ / std::to_string(id.run) / std::to_string(id.attempt)) {}
+      : collector_(collector), id_(id), work_dir_(collector.work_dir_of(id)) {}
 
   void run(bool is_of_a_large_study) {
     const auto record = read_file(collector_.record_of(id_));
@@ -159,7 +161,8 @@ class Collector::Removal {
     }
     collector_.append(changes_);
     for (const auto& [listed_in, moves] : results_) move_all(listed_in, moves);
-    for (const fs::path& note : notes_) fs::remove_all(reach(note));
+    if (!failure_.empty()) throw UserError(failure_);
+    for (const fs::path& note : notes_) remove_whole(note);
     for (const fs::path& folder : folders_) ::rmdir(reach(folder).c_str());
     leave_work_dir(is_of_a_large_study);
     if (!kept_.empty()) collector_.remark(id_, kKept, kept_);
@@ -262,6 +265,7 @@ class Collector::Removal {
   void take_out_of_tree() const {
     if (inner_.empty() || !fs::is_directory(fs::symlink_status(reach_name(inner_)))) return;
     ::unlink(reach_name(work_dir_).c_str());
+    open_to_owner(inner_);
     if (::rename(reach(inner_).c_str(), reach_name(work_dir_).c_str()) != 0 && is_taken(inner_) &&
         !fs::is_directory(fs::symlink_status(reach_name(work_dir_))))
       throw FileError("move", inner_, errno);
@@ -281,6 +285,7 @@ class Collector::Removal {
   fs::path at(const fs::path& path) { return inside(path.parent_path()) / path.filename(); }
 
   void visit(const fs::path& folder, const fs::path& original, const fs::path& listed_in) {
+    open_to_owner(folder.empty() ? work_dir_ : folder == side_ ? tree_ : at(folder));
     for (const fs::path& path : list_folder(inside(folder))) {
       const fs::path name = path.filename();
       const fs::file_type type = fs::symlink_status(reach(path)).type();
@@ -294,7 +299,7 @@ class Collector::Removal {
                                           !name.native().starts_with(study::kNoteOfInputs)))) {
         notes_.push_back(path);
       } else if (name == "__pycache__" && !was(Placed::Kind::kTemplate)) {
-        fs::remove_all(reach(path));
+        remove_whole(path);
       } else if (stays) {
         const bool is_new = !placed && !is_ours, is_spared = is_new && spares_the_top_;
         if (is_spared) spared_ = folder / name;
@@ -304,7 +309,7 @@ class Collector::Removal {
           continue;
         }
         if (is_new) deleted_ = folder / name;
-        fs::remove_all(reach(path));
+        remove_whole(path);
       } else if (type == fs::file_type::directory && was(Placed::Kind::kFolder)) {
         visit(folder / name, placed->original, placed->original);
         folders_.push_back(path);
@@ -318,7 +323,7 @@ class Collector::Removal {
                      : (was(Placed::Kind::kFile) || was(Placed::Kind::kDeadEnd)) &&
                            (study::FileState::of(path) == placed->state ||
                             is_unwritten(work_dir_, path, *placed))) {
-        fs::remove(reach(path));
+        ::unlink(reach(path).c_str());
       } else if (placed) {
         note_change(*placed, placed->original);
       } else if (held_ && type == fs::file_type::regular && held_->covers(path)) {
@@ -359,7 +364,7 @@ class Collector::Removal {
     if (cost > room_) return false;
     room_ -= cost;
     make_folder(to.parent_path());
-    return move_unless_taken(path, to).empty();
+    return move_unless_taken(path, to);
   }
 
   void note_change(const Placed& placed, const fs::path& original) {
@@ -374,23 +379,38 @@ class Collector::Removal {
            collector_.results_.is_of_another_study(to, now_at);
   }
 
-  void move_all(const fs::path& listed_in, const Moves& moves) {
+  // Such as a colleague's case. By hand the run could not have written there either.
+  bool is_a_read_only_input(const fs::path& folder) const {
+    return ::access(reach(folder).c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS) &&
+           std::ranges::any_of(placed_ | std::views::values, [&](const Placed* one) {
+             return one->kind != Placed::Kind::kFolder && is_within(one->original, folder);
+           });
+  }
+
+  // A failure holds up no other result.
+  void move_all(const fs::path& listed_in, const Moves& moves) try {
+    if (is_a_read_only_input(listed_in))
+      return keep(moves.front().first, moves.front().second, "that folder is read-only");
     std::vector<ResultLists::Result> listed;
     collector_.results_.refresh(listed_in);
     for (const auto& [from, to] : moves) {
       if (!is_taken(to) || is_replaceable(to, to)) {
+        sync_path(at(from));
         listed.push_back({to, at(from)});
       } else if (fs::is_directory(fs::symlink_status(reach_name(to)))) {
         collector_.results_.refresh(to);
       }
     }
-    try {
-      collector_.results_.add(listed_in, listed);
-    } catch (const std::runtime_error& error) {
-      return keep(moves.front().first, moves.front().second, with_ordinary_paths(error.what()));
+    collector_.results_.add(listed_in, listed);
+    std::set<fs::path> folders;
+    for (const auto& [from, to] : moves) {
+      move(from, to, listed_in);
+      folders.insert(to.parent_path());
     }
-    for (const auto& [from, to] : moves) move(from, to, listed_in);
+    for (const fs::path& folder : folders) sync_path(folder);
     collector_.results_.note_scratch(listed_in, std::exchange(contested_, {}));
+  } catch (const std::runtime_error& error) {
+    failure_ = error.what();
   }
 
   void move(const fs::path& result, const fs::path& to, const fs::path& listed_in) try {
@@ -414,16 +434,17 @@ class Collector::Removal {
       fs::permissions(at(result), mode, not_ours);
     if (fs::is_directory(own)) {
       if (::mkdir(reach(to).c_str(), static_cast<mode_t>(mode | fs::perms::owner_all)) == 0) return;
+      if (errno != EEXIST) throw FileError("create", to, errno);
       struct stat status {};
       if (::lstat(reach_name(to).c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
           !collector_.results_.trust().trusts_user(status.st_uid))
         closed_ = to;
-    } else if (const std::string why = move_unless_taken(at(result), to); !why.empty()) {
-      keep(result, to, why);
+    } else if (!move_unless_taken(at(result), to)) {
+      keep(result, to, "that name is taken");
       contested_.push_back(to);
     }
-  } catch (const fs::filesystem_error& error) {
-    keep(result, to, error.code().message());
+  } catch (const std::runtime_error& error) {
+    failure_ = error.what();
   }
 
   void keep(const fs::path& file, const fs::path& original, const std::string& why) {
@@ -446,6 +467,7 @@ class Collector::Removal {
   std::map<fs::path, Descriptor> tops_;
   std::optional<HeldBack> held_;
   std::string kept_;
+  std::string failure_;  // of a result that a later try may move
   fs::path replaced_;
   fs::path closed_;            // a name that no folder of the user's has
   fs::path spared_, deleted_;  // of what the run made at the top
@@ -464,6 +486,10 @@ Collector::Collector(const fs::path& study_dir, fs::path home, ResultLists& resu
       removes_work_dirs_(removes_work_dirs),
       most_tasks_(std::clamp(runs_at_once / kRunsForEachTask, kLeastTasks, kMostTasks)),
       gathered_(study_dir) {}
+
+fs::path Collector::work_dir_of(JobId id) const {
+  return runs_ / std::to_string(id.run) / std::to_string(id.attempt);
+}
 
 fs::path Collector::record_of(JobId id) const {
   return records_ / kExpected / fmt::format("{}-{}", id.run, id.attempt);
@@ -485,22 +511,37 @@ std::vector<JobId> Collector::expected() const {
   return ids;
 }
 
+// Each collection brings one more try of the oldest that failed.
 void Collector::collect(JobId id, bool is_of_a_large_study) {
+  start({id, is_of_a_large_study});
+  std::unique_lock lock(failing_);
+  if (failed_.empty()) return;
+  Collection again = std::move(failed_.front());
+  failed_.pop_front();
+  lock.unlock();
+  start(std::move(again));
+}
+
+void Collector::start(Collection collection) {
   if (tasks_.size() == most_tasks_) tasks_.pop_front();  // waits for it
-  tasks_.push_back(std::async(std::launch::async, [this, id, is_of_a_large_study] {
+  tasks_.push_back(std::async(std::launch::async, [this, one = std::move(collection)]() mutable {
     try {
-      Removal(*this, id).run(is_of_a_large_study);
+      Removal(*this, one.id).run(one.is_of_a_large_study);
     } catch (const std::exception& error) {
-      spdlog::warn("run {}: its files stay in its work directory for now: {}", id.run,
-                   with_ordinary_paths(error.what()));
+      const bool is_news = std::exchange(one.failure, with_ordinary_paths(error.what())).empty();
+      if (is_news)
+        spdlog::warn("run {}: its files will be collected later: {}", one.id.run, one.failure);
+      stock_.let_go(tree_of(work_dir_of(one.id)));
+      const std::scoped_lock lock(failing_);
+      failed_.push_back(std::move(one));
     }
   }));
 }
 
 void Collector::forget(JobId id, bool keeps_inputs) const {
-  const fs::path work_dir = runs_ / std::to_string(id.run) / std::to_string(id.attempt);
+  const fs::path work_dir = work_dir_of(id);
   try {
-    stock_.drop((work_dir / side_mirror_of(work_dir)).lexically_normal());
+    stock_.drop(tree_of(work_dir));
     const std::string record = read_file(record_of(id)).value_or("");
     const auto placed = decode<std::vector<Placed>>(bytes_of(record));
     remove_unchanged(work_dir, keeps_inputs ? without_inputs(placed) : placed);
@@ -509,7 +550,24 @@ void Collector::forget(JobId id, bool keeps_inputs) const {
   ::unlink(reach(record_of(id)).c_str());
 }
 
-void Collector::wait() { tasks_.clear(); }
+void Collector::wait() {
+  tasks_.clear();
+  for (Collection& again : std::exchange(failed_, {})) start(std::move(again));
+  tasks_.clear();
+}
+
+std::string Collector::describe_failures() const {
+  if (failed_.empty()) return "";
+  const Collection& first = *std::ranges::min_element(failed_, {}, &Collection::id);
+  const fs::path work_dir = work_dir_of(first.id), tree = tree_of(work_dir);
+  std::vector<std::string> places = {work_dir, tree, place_when_used(tree)};
+  std::erase_if(places, [](const fs::path& place) { return ::access(reach(place).c_str(), F_OK); });
+  return fmt::format(
+      "Run {}{} counted, but left results that have not reached your folders: {}\n  Those of run "
+      "{} are in {}. Keep the study's directory, mend this, and give the same command again.",
+      first.id.run, failed_.size() > 1 ? fmt::format(" and {} more", failed_.size() - 1) : "",
+      first.failure, first.id.run, fmt::join(places, " and "));
+}
 
 void Collector::append(const std::string& lines) {
   if (lines.empty()) return;

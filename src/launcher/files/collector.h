@@ -64,12 +64,16 @@ class Collector {
   void expect(JobId id, const std::vector<Placed>& placed) const;
   // Those for which neither of the next two has been completed.
   std::vector<JobId> expected() const;
-  // On another thread. The attempt has counted, and its last process has gone.
+  // On another thread. The attempt has counted, and its last process has gone. If it fails, it is
+  // tried again with later ones.
   void collect(JobId id, bool is_of_a_large_study);
   // The attempt will never count, so its log, its templates and all that it wrote stay there.
   // Its unchanged inputs stay only if it `keeps_inputs`. Nothing takes their place.
   void forget(JobId id, bool keeps_inputs = false) const;
+  // For all collections, with one more try of those that have failed.
   void wait();
+  // After wait(): whose results have not been moved, why, and where they are. Empty if all have.
+  std::string describe_failures() const;
 
   // For the report, which has each kind of remark once, and says of how many runs it is true.
   void remark(JobId id, char kind, const std::string& text);
@@ -77,6 +81,13 @@ class Collector {
 
  private:
   class Removal;
+  struct Collection {
+    JobId id;
+    bool is_of_a_large_study = false;
+    std::string failure;
+  };
+  void start(Collection collection);
+  std::filesystem::path work_dir_of(JobId id) const;
   void read_logs();
   std::filesystem::path record_of(JobId id) const;
   void append(const std::string& lines);
@@ -92,6 +103,8 @@ class Collector {
   GatheredLogs gathered_;
   std::map<char, std::map<RunId, std::string>> remarks_;
   std::map<std::string, std::map<std::string, RunId>> changes_;  // by original, and path in runs/
+  std::mutex failing_;
+  std::deque<Collection> failed_;
   std::deque<std::future<void>> tasks_;
 };
 
@@ -100,5 +113,7 @@ class Collector {
 // not meet the tree. But if that or launcher/ is a link, it is beside, so as to be on the same
 // disk.
 std::filesystem::path side_mirror_of(const std::filesystem::path& work_dir);
+// Where that leads.
+std::filesystem::path tree_of(const std::filesystem::path& work_dir);
 
 }  // namespace quorra::launcher

@@ -1,12 +1,13 @@
 #include "launcher/files/job_tools.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <iterator>
 #include <random>
 
 #include "platform/os/files.h"
@@ -80,8 +81,15 @@ fs::path begin_command() {
   return mark;
 }
 
-void note_leftovers(const fs::path& mark) {
-  if (!mark.empty()) std::ofstream(mark.parent_path().parent_path() / kLeftovers).close();
+void note_leftovers(const fs::path& mark, const std::vector<uint64_t>& outputs) {
+  if (mark.empty()) return;
+  std::ofstream(mark.parent_path().parent_path() / kLeftovers)
+      << fmt::to_string(fmt::join(outputs, " "));
+}
+
+std::vector<uint64_t> outputs_of_leftovers(const fs::path& top) {
+  std::ifstream note(reach(top / kTools / kLeftovers));
+  return {std::istream_iterator<uint64_t>(note), {}};
 }
 
 bool may_have_leftovers(const fs::path& top) {

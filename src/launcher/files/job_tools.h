@@ -21,8 +21,10 @@ void add_tools(const std::filesystem::path& top, JobSpec& spec, bool is_guarded,
 // be removed only if the command ends by itself.
 std::filesystem::path begin_command();
 
-// For a watcher whose command has ended before some of its processes.
-void note_leftovers(const std::filesystem::path& mark);
+// For a watcher whose command has ended before some of its processes. If those are about to be
+// killed, `outputs` are the inodes of the files that they are writing.
+void note_leftovers(const std::filesystem::path& mark, const std::vector<uint64_t>& outputs);
+std::vector<uint64_t> outputs_of_leftovers(const std::filesystem::path& top);
 // Also if a watcher was killed, and so could not tell. Throws FileError.
 bool may_have_leftovers(const std::filesystem::path& top);
 

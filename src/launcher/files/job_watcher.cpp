@@ -10,7 +10,9 @@
 #include <csignal>
 #include <fstream>
 #include <optional>
+#include <thread>
 
+#include "launcher/activity.h"
 #include "launcher/files/job_tools.h"
 #include "launcher/files/tripwires.h"
 #include "study/directory/job_signals.h"
@@ -20,6 +22,7 @@ namespace {
 
 constexpr char kWorkDir[] = ".";
 constexpr timespec kTimeToSignalAll = {.tv_nsec = 200'000'000};
+constexpr std::chrono::milliseconds kTimeForWriters{10'000}, kBetweenLooksAtWriters{50};
 constexpr int kCannotRun = 127;  // as from a shell
 
 int checked(int result) {
@@ -74,6 +77,26 @@ bool has_children() {
   pid_t ended = 0;
   while ((ended = ::waitpid(-1, nullptr, WNOHANG)) > 0) continue;
   return ended == 0;
+}
+
+void add_descendants(pid_t pid, std::vector<pid_t>& found) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid));
+  for (pid_t child = 0; children >> child;) {
+    found.push_back(child);
+    add_descendants(child, found);
+  }
+}
+
+// Such as a `tee`. Returns the files that they still have open for writing.
+std::vector<uint64_t> wait_for_writers() {
+  for (auto left = kTimeForWriters;; left -= kBetweenLooksAtWriters) {
+    std::vector<pid_t> leftovers;
+    add_descendants(::getpid(), leftovers);
+    std::vector<uint64_t> outputs =
+        activity_of_processes(leftovers, "/proc/self/fd/1").open_outputs;
+    if (outputs.empty() || left.count() == 0) return outputs;
+    std::this_thread::sleep_for(kBetweenLooksAtWriters);
+  }
 }
 
 // A signal to stop is marked before it is taken, so bindings/python/quorra/feed/ending.py always
@@ -134,7 +157,8 @@ int run_watched(char** command) {
   }
   int status = 0;
   checked(::waitpid(child, &status, 0));
-  if (has_children()) note_leftovers(mark);
+  const bool may_wait = std::getenv(kQueuedVariable) && !was_told_to_end;
+  if (has_children()) note_leftovers(mark, may_wait ? wait_for_writers() : std::vector<uint64_t>());
   if (!was_told_to_end && !is_by_a_signal(status)) ::unlink(mark.c_str());
   return status;
 }

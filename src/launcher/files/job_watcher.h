@@ -12,6 +12,9 @@ namespace quorra::launcher {
 // says.
 constexpr char kNodesVariable[] = "QUORRA_JOB_NODES";
 
+// Set for a job that ends when its watcher does, whatever else is still running in it.
+constexpr char kQueuedVariable[] = "QUORRA_JOB_QUEUED";
+
 // What runs.environment gives these is meant for the solver, and could keep the watcher from
 // loading. So it comes under another name, and the watcher puts it back.
 inline constexpr std::array kLoaderVariables = {"LD_LIBRARY_PATH", "LD_PRELOAD"};

@@ -57,26 +57,54 @@ fs::path new_draft_beside(const fs::path& path) {
   return path.parent_path() / fmt::format("{}-{:08x}", kResultLists, std::random_device()());
 }
 
-std::string move_unless_taken(const fs::path& from, const fs::path& to) {
+void sync_path(const fs::path& path) {
+  const Descriptor file(open_file(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
+  if (file ? ::fsync(file.get()) != 0 && errno != EINVAL : may_pass(errno))
+    throw FileError("write", path, errno);
+}
+
+void open_to_owner(const fs::path& folder) {
+  std::error_code not_ours;  // as from a container
+  const fs::file_status status = fs::symlink_status(reach_name(folder), not_ours);
+  if (fs::is_directory(status) && (~status.permissions() & fs::perms::owner_all) != fs::perms::none)
+    fs::permissions(reach(folder), fs::perms::owner_all, fs::perm_options::add, not_ours);
+}
+
+void remove_whole(const fs::path& path) {
+  std::error_code error, ignored;
+  fs::remove_all(reach_name(path), error);
+  if (!error) return;
+  open_to_owner(path);
+  for (fs::recursive_directory_iterator entry(reach(path), error), end; entry != end;
+       entry.increment(error))
+    open_to_owner(entry->path());
+  fs::remove_all(reach_name(path), ignored);
+}
+
+bool move_unless_taken(const fs::path& from, const fs::path& to) {
   int error = rename_unless_taken(from, to);
   if (error == EXDEV && is_taken(to)) error = EEXIST;
   if (error == EXDEV) {
     const fs::path draft = new_draft_beside(to);
-    std::error_code failure;
-    fs::copy(reach_name(from), reach(draft), fs::copy_options::copy_symlinks, failure);
-    if (failure) {
+    try {
+      fs::copy(reach_name(from), reach(draft), fs::copy_options::copy_symlinks);
+      if (!fs::is_symlink(reach_name(draft)))
+        fs::last_write_time(reach(draft), fs::last_write_time(reach(from)));
+      sync_path(draft);
+      error = rename_unless_taken(draft, to);
+    } catch (const std::runtime_error&) {
       remove_file(draft);
-      return "it could not be copied to that disk, which may be full";
+      throw;
     }
-    const Descriptor copy(open_file(draft.c_str(), O_RDONLY | O_NOFOLLOW));
-    if (copy) fs::last_write_time(reach(draft), fs::last_write_time(reach(from)));
-    error = copy && ::fsync(copy.get()) != 0 ? errno : rename_unless_taken(draft, to);
-    remove_file(error ? draft : from);
+    if (error) remove_file(draft);
+  } else if (!error) {
+    return true;
   }
-  if (error != EEXIST) return error ? error_text(error) : "";
-  if (!have_same_bytes(from, to)) return "that name is taken";
+  if (error && error != EEXIST) throw FileError("write", to, error);
+  if (error && !have_same_bytes(from, to)) return false;
+  sync_path(to.parent_path());  // the other disk may be the first to forget its copy
   remove_file(from);
-  return "";
+  return true;
 }
 
 }  // namespace quorra::launcher

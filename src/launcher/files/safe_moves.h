@@ -18,7 +18,16 @@ void make_closed_folders(const std::filesystem::path& folder);
 // A random name in the same folder, which no run takes for an input.
 std::filesystem::path new_draft_beside(const std::filesystem::path& path);
 
-// Returns why it stays; or nothing, if it has gone or the same is there already.
-std::string move_unless_taken(const std::filesystem::path& from, const std::filesystem::path& to);
+// Waits until a file, or the names in a folder, are on the disk. It passes over a link, and
+// whatever cannot be opened. Throws FileError.
+void sync_path(const std::filesystem::path& path);
+
+// A run may have made its folders read-only. Neither of these follows a link, or throws.
+void open_to_owner(const std::filesystem::path& folder);
+void remove_whole(const std::filesystem::path& path);
+
+// False if it stays, because the name is taken by something else than the same bytes. Throws
+// FileError or filesystem_error.
+bool move_unless_taken(const std::filesystem::path& from, const std::filesystem::path& to);
 
 }  // namespace quorra::launcher

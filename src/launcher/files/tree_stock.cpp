@@ -16,6 +16,7 @@
 #include "launcher/files/job_tools.h"
 #include "launcher/files/nfs_caches.h"
 #include "launcher/files/occupants.h"
+#include "launcher/files/safe_moves.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/directory/entries.h"
@@ -91,8 +92,7 @@ void unfold(const fs::path& opened, const fs::path& real) {
 // By a new name, so that a launcher whose spare it was cannot go on to use a part of it.
 void remove_spare(const fs::path& top) {
   const fs::path gone = top.parent_path() / (kUsed + random_name());
-  std::error_code ignored;
-  if (::rename(reach(top).c_str(), reach(gone).c_str()) == 0) fs::remove_all(reach(gone), ignored);
+  if (::rename(reach(top).c_str(), reach(gone).c_str()) == 0) remove_whole(gone);
 }
 
 }  // namespace
@@ -297,8 +297,13 @@ void TreeStock::hand_on(const fs::path& top) {
   hand_on_the_empty();
 }
 
+void TreeStock::let_go(const fs::path& top) {
+  if (const std::optional<ShapedTree> tree = release(top))
+    ::unlink(reach_name(tree->door()).c_str());
+}
+
 void TreeStock::drop(const fs::path& top) {
-  if (const std::optional<ShapedTree> tree = release(top)) fs::remove_all(reach(tree->door()));
+  let_go(top);
   unfold(top / kOpenedPlaces, top);
   fs::remove_all(reach(top / kOpenedPlaces));
 }

@@ -46,6 +46,8 @@ class TreeStock {
                 const std::function<bool(const std::filesystem::path&)>& is_unchanged);
   // Its results have been collected. The tree is removed instead if any process is still in it.
   void hand_on(const std::filesystem::path& top);
+  // It will not be handed on, and is left just as it is. This never throws.
+  void let_go(const std::filesystem::path& top);
   // The attempt will never count, so its tree stays where it is.
   void drop(const std::filesystem::path& top);
   // Only when no attempt is open. Removes the spare trees of every launcher.

@@ -412,6 +412,8 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
                           !tree.uncopied.shared.empty() || may_be_unpacked(tree.uncopied) ||
                           std::ranges::any_of(plan.nodes(), takes_results);
   if (is_watched) add_tools(top, spec, guarded_, may_be_unpacked(tree.uncopied));
+  if (study_.runs.scheduler == study::SchedulerKind::kSlurm)
+    spec.environment[kQueuedVariable] = "1";
   if (plan.hints().feed_from_a_container()) spec.environment[kContainerVariable] = "1";
   if (is_watched || runs_may_end_early()) put_under_watcher(spec, is_local);
   if (has_own_code(plan)) {
@@ -553,6 +555,11 @@ CommandState WorkDirs::command_of(JobId id) const try {
   return CommandState::kRunningOrKilled;
 }
 
+std::vector<uint64_t> WorkDirs::files_left_open(JobId id) const {
+  if (study_.runs.scheduler != study::SchedulerKind::kSlurm) return {};
+  return outputs_of_leftovers(tree_of(id));
+}
+
 bool WorkDirs::hold_back(JobId id, const std::vector<uint64_t>& open_files) try {
   const CommandState state = command_of(id);
   if (state == CommandState::kRunningOrKilled || !is_there(tree_of(id))) return false;
@@ -617,9 +624,7 @@ std::vector<fs::path> WorkDirs::unreleased_trees() const {
   return tops;
 }
 
-fs::path WorkDirs::tree_of(JobId id) const {
-  return (work_dir(id) / side_mirror_of(work_dir(id))).lexically_normal();
-}
+fs::path WorkDirs::tree_of(JobId id) const { return launcher::tree_of(work_dir(id)); }
 
 fs::path WorkDirs::work_dir(JobId id) const {
   return study_dir_ / study::Entry::kRuns / std::to_string(id.run) / std::to_string(id.attempt);

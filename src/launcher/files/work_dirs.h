@@ -43,9 +43,11 @@ class WorkDirs : public Workspace {
   void release_with_inputs(JobId id) const { collector_.forget(id, true); }
   std::vector<JobId> unreleased() const override { return collector_.expected(); }
   CommandState command_of(JobId id) const override;
+  std::vector<uint64_t> files_left_open(JobId id) const override;
   bool hold_back(JobId id, const std::vector<uint64_t>& open_files) override;
   void add_to_log(JobId id, const std::string& text) override;
   std::string conclude(bool is_last) override;
+  std::string uncollected() const override { return collector_.describe_failures(); }
   std::string describe_parameters(RunId run) override;
   std::string quote_log(JobId id, size_t lines) const override;
   std::filesystem::path work_dir(JobId id) const;
