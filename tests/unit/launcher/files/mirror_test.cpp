@@ -404,7 +404,8 @@ TEST_F(MirrorTest, AResultThatDoesNotFitThereStaysWholeAndLeavesNoPart) {
   const rlimit low = {1000000, usual.rlim_max};
   const auto handler = std::signal(SIGXFSZ, SIG_IGN);
   ::setrlimit(RLIMIT_FSIZE, &low);
-  EXPECT_THAT(count(0), HasSubstr("Run 0 wrote files that stay"));
+  count(0);
+  EXPECT_THAT(launcher_->uncollected(), HasSubstr("Run 0 counted, but left results"));
   ::setrlimit(RLIMIT_FSIZE, &usual);
   std::signal(SIGXFSZ, handler);
   EXPECT_EQ(file_size(dir_ / "launcher/trees/0-1" / elsewhere.relative_path() / "0"), 2000000);
