@@ -83,6 +83,7 @@ void Solver::begin(const wire::Admitted& admitted) {
     client::Sender::Options options{token_, layout.block(part, options_.senders)};
     // Half of the solvers take the study for a large one, and call no rank until they are due.
     options.concurrency = token_ & 2 ? 1000 : admitted.concurrency;
+    options.most_kept_code_bytes = options_.most_kept_code_bytes;
     const uint64_t slab_bytes = layout.run_bytes(options.block) / layout.slabs();
     if (options_.unbuffered) {
       options.keep_bytes = slab_bytes;

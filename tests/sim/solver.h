@@ -21,6 +21,7 @@ class Solver {
     Duration step_time = 10ms;
     bool steady = false;  // or else each step's time is drawn, and a few are very long
     uint32_t stop_after_steps = UINT32_MAX;  // then it waits for go_on()
+    uint64_t most_kept_code_bytes = study::kMostKeptCodeBytes;
   };
 
   Solver(Cluster& cluster, Checker& checker, RunId run, Options options);

@@ -82,6 +82,7 @@ class Endpoint::Handle final : public Link {
   void send(Bytes head, std::vector<Buffer> payload) override {
     end_->send(std::move(head), payload);
   }
+  FrameLimits limits() const override { return end_->fabric_.frame_limits; }
   size_t queued_bytes() const override { return end_->queued_bytes_; }
   Time last_heard() const override { return end_->last_heard_; }
   Wait wait() const override { return end_->wait_; }
@@ -109,6 +110,8 @@ void Endpoint::send(Bytes head, const std::vector<Buffer>& payload) {
   Bytes joined;
   for (const Buffer& piece : payload)
     joined.insert(joined.end(), piece.view().begin(), piece.view().end());
+  QUORRA_CHECK(head.size() <= fabric_.frame_limits.head);  // as a real link does
+  QUORRA_CHECK(joined.size() <= fabric_.frame_limits.payload);
   Frame frame{Frame::Kind::kData, std::move(head),
               joined.empty() ? Buffer() : Buffer::copy_of(joined)};
   fabric_.world().mix_into_fingerprint(checksum(frame.head));

@@ -1,8 +1,11 @@
 #include "client/transport/sender.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 
+#include "platform/base/readable.h"
 #include "study/timeouts.h"
 
 namespace quorra::client {
@@ -39,6 +42,7 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       announced_codes_(total(retention_.most_code_bytes())),
       flushed_(options_.block.end - options_.block.first),
       queued_(flushed_),
+      kept_codes_(flushed_.size()),
       routes_version_(routes.version),
       dropper_(loop, [this] { drop_surplus(); }),
       watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
@@ -52,6 +56,7 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
 
 void Sender::add(std::vector<SlabValues> slabs) {
   for (SlabValues& slab : slabs) {
+    if (!admits_kept_codes(slab)) continue;
     their_slabs_ += layout_.fields[layout_.field_of(slab.slab)].steps == steps_;
     retention_.add(std::move(slab));
   }
@@ -65,6 +70,22 @@ void Sender::add(std::vector<SlabValues> slabs) {
     stream.pump();
   }
   if (spiller_) spiller_->pump();
+}
+
+// No rank could log such a run. Without this slab it is never whole, so it cannot be acknowledged.
+bool Sender::admits_kept_codes(const SlabValues& slab) {
+  const study::Field& field = layout_.fields[layout_.field_of(slab.slab)];
+  for (size_t part = 0; field.error && field.keep_values && part < kept_codes_.size(); ++part) {
+    kept_codes_[part] += slab.starts.at(part + 1) - slab.starts[part];
+    if (kept_codes_[part] <= options_.most_kept_code_bytes) continue;
+    const std::string reason = fmt::format(
+        "it has over {} of kept values in shard {}, which is more than one run can store there. "
+        "Begin a new study, whose shards are cut to fit any run",
+        readable_bytes(double(options_.most_kept_code_bytes)), options_.block.first + part);
+    abandon({.token = options_.token, .reason = reason, .bad_input = true});
+    return false;
+  }
+  return true;
 }
 
 // Only the leader can promise a run room on every rank, and it does so at admission.
@@ -246,9 +267,11 @@ void Sender::drop_surplus() {
 }
 
 void Sender::give_up(const std::string& reason, bool doubtful) {
+  abandon({.token = options_.token, .reason = reason, .counts = false, .doubtful = doubtful});
+}
+
+void Sender::abandon(const wire::Abandon& abandon) {
   if (std::exchange(gave_up_, true)) return;
-  const wire::Abandon abandon{
-      .token = options_.token, .reason = reason, .counts = false, .doubtful = doubtful};
   abandon_request_.emplace(loop_, network_, contacts_, abandon,
                            [this](const wire::Outcome&) { abandon_request_.reset(); });
 }

@@ -9,6 +9,7 @@
 #include "client/transport/leader_request.h"
 #include "client/transport/rank_stream.h"
 #include "client/transport/spiller.h"
+#include "study/slab_size.h"
 
 namespace quorra::client {
 
@@ -30,6 +31,7 @@ class Sender {
     // Asked if the spill is needed and has no file. If it sees to it that the run's next attempt is
     // unbuffered, this one is given up at no cost. Otherwise the spill has failed.
     std::function<bool()> may_begin_again_unbuffered = [] { return false; };
+    uint64_t most_kept_code_bytes = study::kMostKeptCodeBytes;  // in one shard
   };
 
   // `layout` must outlive the sender. `routes` are those of the admission.
@@ -48,6 +50,7 @@ class Sender {
  private:
   void route(const wire::Routes& routes);
   void do_without_disk(const std::string& why);
+  bool admits_kept_codes(const SlabValues& slab);
   void follow_forecast();
   bool has_shrunk_enough();
   void open_streams();
@@ -60,6 +63,7 @@ class Sender {
   bool note_queued(ShardId shard, uint32_t sequence);
   void drop_surplus();
   void give_up(const std::string& reason, bool doubtful);
+  void abandon(const wire::Abandon& abandon);
 
   Loop& loop_;
   Network& network_;
@@ -79,6 +83,7 @@ class Sender {
   std::set<Address> primaries_;
   std::vector<uint32_t> flushed_;  // for each shard of the block
   std::vector<uint32_t> queued_;   // likewise, by any stream
+  std::vector<uint64_t> kept_codes_;  // likewise, in bytes
   uint64_t routes_version_;
   size_t routed_shards_ = 0;
   std::map<Address, RankStream> streams_;  // to primaries, while due

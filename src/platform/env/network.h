@@ -12,8 +12,12 @@ namespace quorra::inline platform {
 
 using Address = std::string;  // host:port
 
-// Of a frame's head, and of its payload. A head may hold the whole ledger of the longest study.
+// Of a frame's head, and of its payload. protocol::Channel sends a larger message in fragments.
 constexpr size_t kMaxFramePartBytes = size_t{2} << 30;
+struct FrameLimits {
+  size_t head = kMaxFramePartBytes;
+  size_t payload = kMaxFramePartBytes;
+};
 
 // A node never gives its last descriptors to callers, so that it can always open a file or dial.
 constexpr size_t kSpareDescriptors = 64;
@@ -55,6 +59,8 @@ class Link {
   virtual void start(Handlers handlers) = 0;
   // Never blocks, and may be called before the link has opened. Callers bound the queue.
   virtual void send(Bytes head, std::vector<Buffer> payload) = 0;
+  // No frame that is given to send() may be larger.
+  virtual FrameLimits limits() const { return {}; }
   virtual size_t queued_bytes() const = 0;
   // When bytes last arrived, even part of a frame; at first, when the link was made.
   virtual Time last_heard() const = 0;

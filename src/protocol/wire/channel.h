@@ -16,7 +16,8 @@ struct Overloaded : Cases... {
 template <class... Cases>
 Overloaded(Cases...) -> Overloaded<Cases...>;
 
-// A Link that speaks in messages. Like a Link, it may be destroyed from inside its handlers.
+// A Link that speaks in messages, of any size. Like a Link, it may be destroyed from inside its
+// handlers.
 class Channel {
  public:
   struct Handlers {
@@ -35,7 +36,13 @@ class Channel {
   Link::Wait wait() const { return link_ ? link_->wait() : Link::Wait::kNone; }
 
  private:
+  void send_in_fragments(std::vector<Buffer> pieces, wire::Fragment fragment);
+  // Returns them all, once this is the last. Throws CorruptData.
+  std::optional<Buffer> join(const wire::Fragment& fragment, ByteView bytes);
+
   std::unique_ptr<Link> link_;
+  Buffer joined_;  // the fragments of the message that is arriving
+  uint64_t joined_bytes_ = 0;
   Time heard_before_closing_;
   Lifetime lifetime_;
 };

@@ -285,8 +285,8 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
 }
 
 void check_run_count(const Layout& layout, uint32_t runs) {
-  if (const std::string why = why_too_many_runs(layout, runs); !why.empty()) {
-    throw UserError(why + " Nothing was started.");
+  for (const std::string& why : {why_too_many_sections(layout), why_too_many_runs(layout, runs)}) {
+    if (!why.empty()) throw UserError(why + " Nothing was started.");
   }
   for (const Field& field : layout.fields) {  // by the count with which the study began
     const uint64_t most =

@@ -7,6 +7,7 @@
 #include "study/kept_values.h"
 #include "study/sizing/forecast.h"
 #include "study/sizing/memory.h"
+#include "study/slab_size.h"
 #include "study/state_memory.h"
 
 namespace quorra::study {
@@ -29,6 +30,22 @@ double histogram_of_series(const Study& study) {
 
 TEST(BinnedPlan, ARankHasSixteenShardsHoweverManySteps) {
   EXPECT_EQ(binned_study().fresh_layout().shards(), 48);
+}
+
+TEST(BinnedPlan, ShardsAreCutSoThatAnyRunsKeptCodesCanBeStored) {
+  Study study = binned_study(48'000'000);
+  study.fields[0].steps = 2000, study.fields[0].keep_values = true;
+  const Layout layout = study.fresh_layout();
+  EXPECT_LT(1.05 * double(layout.kept_bytes({0, 1})), kMostKeptCodeBytes);
+}
+
+TEST(BinnedPlan, AStudyWhoseCheckpointsCouldNotListTheirSectionsIsRefused) {
+  Study study = binned_study(96'000'000);
+  study.fields[0].steps = 1000;
+  Layout layout = study.fresh_layout();
+  EXPECT_NO_THROW(check_run_count(layout, 4000));
+  layout.scenarios.names.resize(256);
+  EXPECT_THROW(check_run_count(layout, 4000), UserError);
 }
 
 TEST(BinnedPlan, TheDiskFollowsTheRangeTheErrorsAndTheWetShare) {
