@@ -57,6 +57,7 @@ class Leader {
   std::string waiting_for() const;
   std::string missing_link() const;
   std::string held_unbuffered_runs() const;
+  std::string held_large_runs() const;
   RankHealth health_of(const RankName& name, const RankView& rank) const;
 
   Election& election_;

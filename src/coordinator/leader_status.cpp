@@ -197,6 +197,18 @@ std::string Leader::held_unbuffered_runs() const {
       describe_shards(shards));
 }
 
+// Likewise.
+std::string Leader::held_large_runs() const {
+  const auto ranks = sessions_.views().such_that(
+      [](const RankView& rank) { return rank.up() && rank.report.holds_back_a_run; });
+  if (ranks.empty() || !epochs_.held_up()) return {};
+  return fmt::format(
+      "memory for a large run on {}, which have more than their share of the shards. Smaller runs "
+      "are acknowledged meanwhile. Bring back the ranks that are down, or add a host with `quorra "
+      "server`",
+      describe_ranks(context_.appended(), ranks));
+}
+
 RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   using State = RankHealth::State;
   const protocol::LedgerState& ledger = context_.appended();
@@ -236,6 +248,7 @@ void Leader::describe(Health& health) const {
   health.waiting_for = waiting_for();
   if (health.waiting_for.empty()) health.waiting_for = missing_link();
   if (health.waiting_for.empty()) health.waiting_for = held_unbuffered_runs();
+  if (health.waiting_for.empty()) health.waiting_for = held_large_runs();
   health.serving = readers_.may_show();
   health.term = context_.term;
   health.replicas = context_.copies_wanted();

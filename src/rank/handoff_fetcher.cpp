@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kAskAnotherAfter = 1s;
 constexpr Duration kRetryPause = 200ms;
+constexpr uint64_t kCopiesOfHandoff = 2;      // as it has arrived, and unpacked
 constexpr uint64_t kHandoffsRemembered = 16;  // about how many a large one counts for
 
 }  // namespace
@@ -23,8 +24,10 @@ void HandoffFetcher::reconcile() {
   }
   std::erase_if(fetches_, [&](const auto& fetch) { return !ordered.contains(fetch.first); });
   if (orders.empty()) return;
-  const size_t most_outstanding = study::handoffs_fetched_at_once(
-      usual_bytes_ > 0 ? usual_bytes_ : context_.config.layout.run_bytes({0, 1}));
+  const uint64_t each = usual_bytes_ > 0 ? usual_bytes_ : context_.config.layout.run_bytes({0, 1});
+  const size_t most_outstanding =
+      std::clamp<uint64_t>(context_.memory.largest_run / kCopiesOfHandoff / each, 1,
+                           study::handoffs_fetched_at_once(each));
   size_t outstanding = 0;
   for (const wire::FetchHandoff& order : orders) {
     if (!ordered.contains(order.id)) continue;

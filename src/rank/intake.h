@@ -40,7 +40,7 @@ class Intake {
     ProposalId proposal;
     bool folded;
     std::vector<Token> sealed;
-    uint64_t loading_version, most_senders, budget, buffered_budget;
+    uint64_t loading_version, most_senders, budget, buffered_budget, largest_run;
     bool operator==(const Basis&) const = default;
   };
 

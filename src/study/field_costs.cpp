@@ -179,6 +179,13 @@ class BinnedCosts final : public FieldCosts {
     return (1 + estimator::kSampleShare) * series_in(layout_, field_) * bytes;
   }
 
+  // The busiest strip may be wet in every run, whatever the mean.
+  double largest_summary(uint32_t runs) const override {
+    const uint32_t own = std::ranges::max(layout_.scenarios.shares(runs));
+    return std::min(layout_.places[field_.place].shard_cells, estimator::binned::kStripCells) *
+           std::max(histogram(own), sample_ ? sample_->bytes_of_histogram(error_, own, 1) : 0);
+  }
+
   // A block of 32 codes has a base, and offsets that are wide enough for any bin.
   double sent() const override {
     if (sample_) return series_in(layout_, field_) * sample_->bytes_of_run(error_);

@@ -30,6 +30,8 @@ class FieldCosts {
   virtual double logged_moments() const { return 0; }
   // What checkpoints hold beyond resident(). The data decides it, so this is an upper estimate.
   virtual double only_on_disk(uint32_t /*runs*/) const { return 0; }
+  // The most of that which must be in memory at once: one strip's summary at one step.
+  virtual double largest_summary(uint32_t /*runs*/) const { return 0; }
 
   // One run, as the solver's library sends it and as a rank stages it.
   virtual double sent() const = 0;

@@ -22,6 +22,10 @@ constexpr uint64_t kRunsWorthAState = 128;
 // of the time (journal/binned-write-path.md).
 constexpr uint32_t checkpoints_at_once(uint32_t threads) { return std::clamp(threads, 2u, 4u); }
 
+// The most of a binned field's summaries that a count or a read takes together. A strip's summary
+// at one step cannot be divided, so a rank's threads take turns with those that are larger.
+constexpr uint64_t kSummaryBytesTogether = 8 << 20;
+
 // First checkpoints fall due at this many different times, and so later ones never come in a wave.
 constexpr uint32_t kStaggers = 16;
 

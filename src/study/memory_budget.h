@@ -30,7 +30,9 @@ struct MemoryBudget {
   // Of runs' values. It is exceeded only if a single run's share is larger.
   uint64_t staging = 0;
   uint64_t buffered_staging = UINT64_MAX;  // the most of that for runs that their solvers keep
-  uint64_t records = 0;                    // for an epoch's, its own and others'; likewise
+  // Set if it can have all its primaries only by not staging a run whose share is larger.
+  uint64_t largest_run = UINT64_MAX;
+  uint64_t records = 0;  // for an epoch's, its own and others'; as for staging
   // For series that outgrow their plan. Beyond it states are left on disk, unless the user has set
   // it: the leader then proposes no more runs.
   uint64_t overflow = UINT64_MAX;

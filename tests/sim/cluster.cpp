@@ -51,6 +51,7 @@ void RankMachine::start() {
                      .states_in_memory = squeezes ? std::optional(most - 1) : std::nullopt,
                      .staging = cluster_.shape.staging_bytes(),
                      .buffered_staging = cluster_.shape.buffered_staging,
+                     .largest_run = cluster_.shape.largest_run,
                      .records = cluster_.shape.record_bytes,
                      .overflow = std::min(overflow, cluster_.shape.overflow_bytes),
                      .waits_at_overflow = !from_disk};

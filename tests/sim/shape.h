@@ -52,6 +52,7 @@ struct Shape {
   uint32_t scenarios = 1;
   uint32_t staged_runs = 8;                // each rank's budget, in runs of its share at the start
   uint64_t buffered_staging = UINT64_MAX;  // the most of that for runs that their solvers keep
+  uint64_t largest_run = UINT64_MAX;       // see MemoryBudget
   // A host has memory for so many shards for each rank that it begins with; otherwise for all.
   std::optional<uint32_t> loaded_shards;
   bool from_disk = false;  // states without memory are rebuilt for each fold, or else commits wait

@@ -21,7 +21,7 @@ class Fabric {
   double bytes_per_second = 1e9;  // of each link
   size_t window_bytes = 1 << 16;  // in flight on each link, beyond which the sender's queue grows
   FrameLimits frame_limits;
-  double repeat_chance = 0;       // that a frame is delivered twice
+  double repeat_chance = 0;  // that a frame is delivered twice
   // What a new link costs its listener. Every caller waits in silence to be greeted, and costs that
   // even if it has hung up. Unless both ends can resume, a key exchange follows, for which clients
   // stand in a second line and are told so.

@@ -81,8 +81,8 @@ class Sender {
   Time announced_finish_;
   uint64_t announced_codes_;  // the total of the last bound that was sent for its own sake
   std::set<Address> primaries_;
-  std::vector<uint32_t> flushed_;  // for each shard of the block
-  std::vector<uint32_t> queued_;   // likewise, by any stream
+  std::vector<uint32_t> flushed_;     // for each shard of the block
+  std::vector<uint32_t> queued_;      // likewise, by any stream
   std::vector<uint64_t> kept_codes_;  // likewise, in bytes
   uint64_t routes_version_;
   size_t routed_shards_ = 0;

@@ -9,6 +9,7 @@
 #include "estimator/binned/ranked.h"
 #include "estimator/binned/summary_bytes.h"
 #include "platform/base/leb128.h"
+#include "platform/base/scratch.h"
 
 namespace quorra::estimator::binned {
 namespace {
@@ -74,7 +75,11 @@ class FieldSummaries final : public Summaries {
                     products[step]}
           .write(counted[step]);
     });
-    for_each_step(steps, [&](uint32_t step) { summaries[step].swap(counted[step]); });
+    for_each_step(steps, [&](uint32_t step) {
+      summaries[step].swap(counted[step]);
+      for (ByStep<Bytes>* each : {&histograms, &products, &counted})
+        clear_scratch((*each)[step], kScratchOfSummary);
+    });
   }
 
   void check(const Question& question, uint32_t runs) const override {

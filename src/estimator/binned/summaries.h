@@ -24,6 +24,9 @@ template <class T>
 using ByStep = std::array<T, kChainSteps>;
 using StepSet = std::bitset<kChainSteps>;
 
+// A thread keeps so much scratch for the summary of each step. A usual one takes a tenth of this.
+constexpr size_t kScratchOfSummary = 1 << 20;
+
 struct Strip {
   uint64_t first_cell = 0;  // in the mesh
   uint32_t cells = 0;       // from 1 to kStripCells

@@ -2,9 +2,11 @@
 
 #include <numeric>
 
+#include "platform/base/scratch.h"
 #include "rank/fields/binned_files.h"
 #include "rank/fields/binned_reads.h"
 #include "study/binned_spec.h"
+#include "study/log_limits.h"
 
 namespace quorra::rank {
 namespace {
@@ -69,13 +71,19 @@ class BinnedField final : public FieldArithmetic {
   void save_chain(BinnedScan& scan, uint32_t scenario, uint32_t first_layer, uint32_t count,
                   CheckpointWriter& out) const {
     thread_local binned::ByStep<Bytes> counted;  // keeps its pages from one strip to the next
-    const binned::StepSet steps((1u << count) - 1);
-    scan.with_history(scenario, first_layer, steps, [&](const binned::History& history) {
-      summaries_->count(history, steps, counted);
-    });
-    for (const Bytes& summary : std::span(counted).first(count)) {
-      out.out().insert(out.out().end(), summary.begin(), summary.end());
-      out.end_section();
+    for (binned::StepSet left((1u << count) - 1); left.any();) {
+      const binned::StepSet steps = scan.first_together(scenario, first_layer, left);
+      scan.with_history(scenario, first_layer, steps, [&](const binned::History& history) {
+        summaries_->count(history, steps, counted);
+      });
+      for (uint32_t step = 0; step < count; ++step) {
+        if (!steps[step]) continue;
+        out.out().insert(out.out().end(), counted[step].begin(), counted[step].end());
+        clear_scratch(counted[step], binned::kScratchOfSummary);
+        out.end_section();
+        trim_scratch(out.out(), study::kSummaryBytesTogether);
+      }
+      left ^= steps;
     }
   }
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "estimator/binned/parts.h"
+#include "study/log_limits.h"
 
 namespace quorra::rank {
 namespace {
@@ -24,6 +25,12 @@ void condemning(const StoredSegment& segment, auto work) try {
 } catch (const CorruptData&) {
   segment.set_impossible();
   throw;
+}
+
+uint64_t bytes_of(std::span<const StoredSegment::Extent> extents) {
+  uint64_t bytes = 0;
+  for (const auto& extent : extents) bytes += extent.section.bytes;
+  return bytes;
 }
 
 uint32_t windows_of(const estimator::Slab& slab) {
@@ -279,21 +286,39 @@ void BinnedScan::next() {
   });
 }
 
+std::span<const StoredSegment::Extent> BinnedScan::summaries_of(uint32_t strip, uint32_t scenario,
+                                                                uint32_t first_layer,
+                                                                uint32_t end_layer) {
+  const size_t first =
+      first_section_ + 1 + (size_t{strip} * scenarios_.count() + scenario) * layers_ + first_layer;
+  return std::span(files_.checkpoint()).subspan(first, end_layer - first_layer);
+}
+
+// Those of the steps in between are read too.
+binned::StepSet BinnedScan::first_together(uint32_t scenario, uint32_t first_layer,
+                                           binned::StepSet steps) {
+  const auto first = static_cast<uint32_t>(std::countr_zero(steps.to_ulong()));
+  while (checkpoint_ && steps.count() > 1) {
+    const auto end = static_cast<uint32_t>(std::bit_width(steps.to_ulong()));
+    const auto summaries = summaries_of(strip_, scenario, first_layer + first, first_layer + end);
+    if (bytes_of(summaries) <= study::kSummaryBytesTogether) break;
+    steps.reset(end - 1);
+  }
+  return steps;
+}
+
 // The next strips will be asked about the same layers, so theirs are read at the same time.
 std::vector<Buffer> BinnedScan::read_summaries(uint32_t scenario, uint32_t first_layer,
                                                uint32_t end_layer) {
   const auto extents_of = [&](uint32_t strip) {
-    const size_t first = first_section_ + 1 +
-                         (size_t{strip} * scenarios_.count() + scenario) * layers_ + first_layer;
-    return std::span(files_.checkpoint()).subspan(first, end_layer - first_layer);
-  };
-  const auto bytes_of = [](std::span<const StoredSegment::Extent> extents) {
-    uint64_t bytes = 0;
-    for (const auto& extent : extents) bytes += extent.section.bytes;
-    return bytes;
+    return summaries_of(strip, scenario, first_layer, end_layer);
   };
   const auto own = extents_of(strip_);
+  // Some may have been passed over, if their strip's steps were divided in another way.
+  summaries_ahead_.erase(summaries_ahead_.begin(), summaries_ahead_.lower_bound({own.data(), 0}));
   if (bytes_of(own) == 0) return {};
+  static Turns with_large_summaries;  // like memory, it is the whole process's
+  if (bytes_of(own) > study::kSummaryBytesTogether) turn_ = std::unique_lock(with_large_summaries);
   auto ahead = summaries_ahead_.extract({own.data(), own.size()});
   if (ahead) return checkpoint_->sections_in(own, ahead.mapped()());
   const StoredSegment::Later stretch = checkpoint_->read_later(own);
@@ -318,6 +343,7 @@ void BinnedScan::with_history(uint32_t scenario, uint32_t first_layer, binned::S
   const auto first = static_cast<uint32_t>(std::countr_zero(steps.to_ulong()));
   const auto end = static_cast<uint32_t>(std::bit_width(steps.to_ulong()));
   QUORRA_CHECK(steps.any() && first_layer + end <= layers_);
+  turn_ = {};
   std::vector<Buffer> summaries;
   if (checkpoint_ && own.counted > 0)
     summaries = read_summaries(scenario, first_layer + first, first_layer + end);

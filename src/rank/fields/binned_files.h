@@ -11,6 +11,7 @@
 #include <map>
 
 #include "estimator/binned/summaries.h"
+#include "rank/fields/turns.h"
 #include "rank/fields/window_blocks.h"
 #include "rank/shard_arithmetic.h"
 
@@ -50,8 +51,12 @@ class BinnedScan {
 
   // Goes on to the next of the strips.
   void next();
-  // Gives `use` that strip's history in the chain that begins at this layer, with the summaries of
-  // `steps` if it began with the checkpoint.
+  // Of these steps of the chain that begins at this layer, the first few whose summaries may be in
+  // memory together. It is at least one.
+  estimator::binned::StepSet first_together(uint32_t scenario, uint32_t first_layer,
+                                            estimator::binned::StepSet steps);
+  // Gives `use` that strip's history in that chain, with the summaries of `steps` if it began with
+  // the checkpoint. If they are large it waits for its turn, which lasts until it is called again.
   void with_history(uint32_t scenario, uint32_t first_layer, estimator::binned::StepSet steps,
                     const std::function<void(const estimator::binned::History&)>& use);
 
@@ -75,6 +80,8 @@ class BinnedScan {
   std::vector<StoredSegment::Later> expect_blocks(BundleIndex bundle, size_t first);
   void read_counts();
   void read_ids(uint32_t runs);
+  std::span<const StoredSegment::Extent> summaries_of(uint32_t strip, uint32_t scenario,
+                                                      uint32_t first_layer, uint32_t end_layer);
   std::vector<Buffer> read_summaries(uint32_t scenario, uint32_t first_layer, uint32_t end_layer);
 
   const estimator::Scenarios& scenarios_;
@@ -90,6 +97,7 @@ class BinnedScan {
   uint32_t strip_ = 0;
   // By the first of their extents, and how many those are.
   std::map<std::pair<const StoredSegment::Extent*, size_t>, StoredSegment::Later> summaries_ahead_;
+  std::unique_lock<Turns> turn_;
   std::vector<Wet> wet_;
   std::vector<ByteView> codes_;  // [index in wet_][layer]
   std::vector<estimator::binned::History::WetRun> wet_runs_;

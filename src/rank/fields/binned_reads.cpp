@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "platform/base/scratch.h"
 #include "rank/fields/binned_files.h"
 #include "rank/fields/strip_maps.h"
 #include "rank/fields/watched_strips.h"
@@ -16,6 +17,14 @@ using binned::kChainSteps;
 struct AskedChain {
   binned::StepSet steps;
   binned::ByStep<std::vector<size_t>> places;  // of each in the read's steps, which may repeat
+
+  AskedChain only(binned::StepSet some) const {
+    AskedChain fewer{some};
+    for (uint32_t step = 0; step < kChainSteps; ++step) {
+      if (some[step]) fewer.places[step] = places[step];
+    }
+    return fewer;
+  }
 };
 using AskedChains = std::map<uint32_t, AskedChain>;  // by first layer
 
@@ -75,8 +84,8 @@ class BundleRead {
     }
   }
 
-  // Calls `use` for each of the chains of each of these strips, which ascend. So do the calls,
-  // unless strips are watched.
+  // Calls `use` for each of the chains of each of these strips, or for a few of its steps at a
+  // time. The strips ascend. So do the calls, unless strips are watched.
   void for_each_history(std::span<const uint32_t> strips, const Use& use) {
     // One step of many cells is what a viewer looks at, but an export reads each chain once. Sums
     // for sensitivity would cost a single map more than they are likely to save.
@@ -136,13 +145,19 @@ class BundleRead {
                   const Use& use) const {
     size_t next_summary = 0;
     for (const auto& asked : chains_) {
-      const binned::StepSet steps = asked.second.steps;
-      scan.with_history(read_.scenario, asked.first, steps, [&](binned::History history) {
-        for (uint32_t step = 0; before && step < kChainSteps; ++step) {
-          if (steps[step]) history.summaries[step] = before->summaries[next_summary++].view();
-        }
-        use(strip, asked.second, after ? count(history, steps, *after) : history);
-      });
+      const AskedChain& chain = asked.second;
+      for (binned::StepSet left = chain.steps; left.any();) {
+        const binned::StepSet steps = scan.first_together(read_.scenario, asked.first, left);
+        scan.with_history(read_.scenario, asked.first, steps, [&](binned::History history) {
+          for (uint32_t step = 0; before && step < kChainSteps; ++step) {
+            if (steps[step]) history.summaries[step] = before->summaries[next_summary++].view();
+          }
+          if (after) history = count(history, steps, *after);
+          steps == chain.steps ? use(strip, chain, history)
+                               : use(strip, chain.only(steps), history);
+        });
+        left ^= steps;
+      }
     }
   }
 
@@ -156,6 +171,7 @@ class BundleRead {
       if (!steps[step]) continue;
       whole.summaries[step] = counted.summaries.emplace_back(with_slack(summaries[step])).view();
       counted.series += summaries[step].empty() ? 0 : history.strip.cells;
+      clear_scratch(summaries[step], binned::kScratchOfSummary);
     }
     return whole;
   }

@@ -65,6 +65,10 @@ constexpr double kCopiesOfWindow = 3;
 constexpr unsigned kMostQueryThreads = 4;
 // For counting a binned field's log into a checkpoint, or for one read of it.
 constexpr double kWorkingBytes = 100e6;
+// A large summary is read, counted and written by one thread at a time. But each count's own
+// checkpoint may be read back meanwhile, and so may two downloads and a file that is scrubbed.
+constexpr double kCopiesOfLargeSummary = 4 + 3;
+constexpr double kLeastShareOfCodes = 1.0 / 1024;
 constexpr double kUsualShareOfWorking = 0.35;  // fitted: journal/planning-binned-fields.md
 constexpr double kUsualEpochSeconds = 1;
 
@@ -123,6 +127,7 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
     if (cells_.back().state > 0)
       widest_slab_ =
           std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
+    largest_summary_ = std::max(largest_summary_, costs->largest_summary(runs));
     logs_moments_ |= costs->logged_moments() > 0;
     if (!field.keep_values) continue;
     const double series = double(place.shard_cells) * field.steps;
@@ -192,6 +197,13 @@ MemoryPlan::Load MemoryPlan::with_states_of(uint32_t shards, Load load) const {
   return load;
 }
 
+MemoryPlan::Load MemoryPlan::with_share_of_codes(double share, Load load) {
+  const double spared = (1 - share) * load.logged_as_sent;
+  load.run -= spared, load.slot -= spared, load.logged_as_sent -= spared;
+  load.beyond_sent = 0;
+  return load;
+}
+
 // In shards' worth of memory, since each thread has a slab.
 uint32_t MemoryPlan::being_rebuilt(unsigned threads) const {
   if (widest_state_ == 0) return 1;
@@ -225,8 +237,10 @@ double MemoryPlan::exact_maps(unsigned threads) const {
 
 // The checkpoints and the reads. None needs more than a few copies of what its shard has on disk.
 double MemoryPlan::working_buffers(unsigned threads) const {
-  return (checkpoints_at_once(threads) + std::min(threads, kMostQueryThreads)) *
-         std::min(kWorkingBytes, kStatesInTransit * largest(1).on_disk);
+  const double counts = checkpoints_at_once(threads);
+  return std::max((counts + std::min(threads, kMostQueryThreads)) *
+                      std::min(kWorkingBytes, kStatesInTransit * largest(1).on_disk),
+                  (counts + kCopiesOfLargeSummary) * largest_summary_);
 }
 
 uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
@@ -388,13 +402,20 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
   const uint32_t most_loaded = std::max(most_primaries(memory, threads), 1u);
   Load load;
   for (const ShardId shard : demand.primaries) add(load, {shard, shard + 1});
-  // Staging is counted in values, and arriving shards have none staged yet.
-  const double values_share = demand.primaries.empty() ? 1 : load.run / load.slot;
   // On an exhausted disk, late shards must take turns in memory to be read at all.
-  const std::optional<uint32_t> in_memory =
-      demand.primaries.size() > most_loaded && !demand.disk_exhausted
-          ? states_in_memory(load, most_loaded, memory, threads)
-          : std::nullopt;
+  const bool squeezes = own > most_loaded && !demand.disk_exhausted;
+  std::optional<uint32_t> in_memory =
+      squeezes ? states_in_memory(load, most_loaded, memory, threads) : std::nullopt;
+  // Room for runs that may never come must not stop those that do. It then takes only smaller ones.
+  const bool limits_runs = squeezes && !in_memory && load.logged_as_sent + load.beyond_sent > 0;
+  for (double share = 1; limits_runs && !in_memory && share >= kLeastShareOfCodes; share /= 2) {
+    const Load less = with_share_of_codes(share, load);
+    in_memory =
+        most(less, 0, threads) <= memory ? own : states_in_memory(less, own, memory, threads);
+    if (in_memory) load = less;
+  }
+  // Staging is counted in values, and arriving shards have none staged yet.
+  const double values_share = own == 0 ? 1 : load.run / load.slot;
   if (in_memory) {
     load = with_states_of(*in_memory + being_rebuilt(threads), load);
   } else {
@@ -432,15 +453,20 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
                                : std::min(load.overflow + kSpareMemoryForOverflow * spare,
                                           left / cost_of_overflow(load)));
   const auto of_values = [&](double bytes) { return uint64_t(std::ceil(bytes * values_share)); };
-  return {.whole = uint64_t(memory),
-          .most_loaded = most_loaded,
-          .states_in_memory = in_memory,
-          .staging = of_values(staging),
-          .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
-          .records = uint64_t(records(load, staging)),
-          .overflow = uint64_t(planned + overflow),
-          .waits_at_overflow = keeps_to_budget,
-          .plans_each_shard = load.dry == 0};
+  return {
+      .whole = uint64_t(memory),
+      .most_loaded = most_loaded,
+      .states_in_memory = in_memory,
+      .staging = of_values(staging),
+      .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
+      // A run is also in its records, as primary and as backup.
+      .largest_run = limits_runs && in_memory
+                         ? uint64_t(load.slot + spare / (1 + kWorstRecordGrowth * server.replicas))
+                         : UINT64_MAX,
+      .records = uint64_t(records(load, staging)),
+      .overflow = uint64_t(planned + overflow),
+      .waits_at_overflow = keeps_to_budget,
+      .plans_each_shard = load.dry == 0};
 }
 
 void MemoryPlan::check(const Machine& machine, Share share, size_t stored_tables) const {

@@ -85,6 +85,8 @@ class MemoryPlan {
   Load largest(uint32_t shards) const;
   // `load`, but with the states of only so many shards.
   Load with_states_of(uint32_t shards, Load load) const;
+  // `load`, if no run has more than this share of the planned codes.
+  static Load with_share_of_codes(double share, Load load);
   // How many of the shards of `load` can be in memory while the rest are rebuilt from disk.
   std::optional<uint32_t> states_in_memory(const Load& load, uint32_t most_loaded, double memory,
                                            unsigned threads) const;
@@ -113,7 +115,8 @@ class MemoryPlan {
   double widest_state_ = 0;       // of a slab
   double widest_slab_ = 0;        // in one run
   double exact_map_ = 0;          // what a thread needs to make one from kept values
-  double solvers_links_ = 0;      // how many
+  double largest_summary_ = 0;
+  double solvers_links_ = 0;  // how many
   double peers_links_ = 0;
   double tables_ = 0;  // the design's and the weights'
   bool logs_moments_ = false;

@@ -46,6 +46,23 @@ TEST(LargeRuns, SeveralThatFollowSmallOnesAreNotEvenFoldedIntoOneRecord) {
   EXPECT_EQ(folded, study.solvers.size() * study.layout.run_values({0, study.layout.shards()}));
 }
 
+TEST(LargeRuns, OneForWhichTheRanksHaveNoMemoryHoldsUpNoOtherAndWaitsForMoreOfThem) {
+  Shape shape = large_runs();
+  shape.largest_run = 30'000;  // each rank is the primary of two shards
+  SimulatedStudy study(shape);
+  const Solver& large = study.launch(0);
+  study.world.run_for(1s);
+  study.complete_runs(1, 5);
+  study.world.run_for(30s);
+  EXPECT_FALSE(large.outcome());
+  EXPECT_THAT(study.complaint(), HasSubstr("memory for a large run"));
+
+  while (study.ranks.size() < shape.shards) study.add_rank();
+  study.await("the large run", [&] { return large.counted(); });
+  EXPECT_THAT(study.query().manifest, SizeIs(5));
+  EXPECT_EQ(study.complaint(), "");
+}
+
 TEST(LargeRuns, OneWhoseKeptValuesCouldNotBeStoredIsRefusedAndLeavesNoTrace) {
   Shape shape = large_runs();
   shape.keep_values = true;

@@ -48,6 +48,38 @@ TEST(BinnedPlan, AStudyWhoseCheckpointsCouldNotListTheirSectionsIsRefused) {
   EXPECT_THROW(check_run_count(layout, 4000), UserError);
 }
 
+TEST(BinnedPlan, AnHeirWithTheLeastMemoryTakesAllItsShardsAndHoldsBackOnlyLargeRuns) {
+  for (const double wet_share : {0.01, 1.0}) {
+    Study study = binned_study(48'000'000);
+    study.fields[0].wet_share = wet_share;
+    const Layout layout = study.fresh_layout();
+    const MemoryPlan plan(study, layout, 4000);
+    const double memory = plan.least(plan.primaries_among(3));
+    MemoryDemand demand;
+    for (const uint32_t ranks : {3, 2}) {
+      while (demand.primaries.size() < plan.primaries_among(ranks))
+        demand.primaries.push_back(demand.primaries.size());
+      const MemoryBudget budget = plan.divide(memory, 1, demand);
+      EXPECT_GE(budget.states_in_memory.value_or(budget.most_loaded), demand.primaries.size());
+      EXPECT_LT(budget.staging + budget.records, memory);
+      EXPECT_GT(budget.largest_run, memory / 20);
+      EXPECT_EQ(budget.largest_run < memory / 3, ranks == 2);
+    }
+  }
+}
+
+TEST(BinnedPlan, TheMemoryAllowsForTheSummariesOfAFineError) {
+  Study study = binned_study(49'152);
+  study.runs.count = 200'000;
+  const auto least = [&] {
+    const Layout layout = study.fresh_layout();
+    return MemoryPlan(study, layout, study.runs.count).least(4);
+  };
+  EXPECT_LT(least(), 1e9);
+  study.fields[0].expected_range = {0, 1e6};
+  EXPECT_GT(least(), 4 * 1024 * 3.0 * study.runs.count);
+}
+
 TEST(BinnedPlan, TheDiskFollowsTheRangeTheErrorsAndTheWetShare) {
   Study study = binned_study();
   FieldSpec& depth = study.fields[0];
