@@ -12,6 +12,8 @@
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
+#include "platform/os/relay_survey.h"
+#include "platform/os/socket.h"
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
@@ -65,6 +67,34 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
                     "Add another first, with `quorra server`.",
                     left, cluster::name_of(role), needed, consequence));
   }
+}
+
+// One that does not answer is lost already, and the study may need the drain before it can be
+// edited.
+void check_a_relay_remains(const study::StudyDirectory& directory, const study::ServerSpec& server,
+                           const std::vector<cluster::NodeSpec>& leaving) {
+  std::set<std::string> hosts;  // less the lent ones, which go whether or not they are drained
+  for (const cluster::NodeSpec& spec : leaving) {
+    if (spec.role == cluster::Role::kSupervisor && !spec.lent) hosts.insert(spec.host_config.host);
+  }
+  if (hosts.empty()) return;
+  std::set<std::string> lost;
+  for (const RelayFinding& relay :
+       survey_relays(directory.credentials(), server.relay_addresses, {}, false)) {
+    const std::string named = HostPort::parse(relay.address).host;
+    if (!relay.host.empty() && !hosts.contains(relay.host)) return;
+    if (!relay.host.empty()) {
+      lost.insert(relay.host);
+    } else if (hosts.contains(named)) {
+      fmt::print(stderr, "warning: solvers call {}. Change that in server.relay_address.\n", named);
+    }
+  }
+  if (lost.empty()) return;
+  throw UserError(fmt::format(
+      "solvers reach the servers only through {}, so no run could count without it.\n  Nothing was "
+      "drained. First add another host's address to server.relay_address, and start the study "
+      "again with that file.",
+      fmt::join(lost, " and ")));
 }
 
 // Those hosts would lose their servers, though they are more likely to be serving than this one is.
@@ -324,6 +354,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   const uint32_t replicas = study::fewest_replicas(server);
   check_enough_remain(roster, server, leaving, replicas, "Nothing was drained.");
   check_some_answer(roster, roll.silent, leaving);
+  check_a_relay_remains(directory, server, leaving);
   check_not_cut_off(roster, roll, cluster::suspended_hosts(roster, roll));
   await_live_ranks(directory, leaving, replicas, kShortTimeout, "Nothing was drained.");
 

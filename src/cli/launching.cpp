@@ -28,6 +28,26 @@ constexpr auto kLaunchingPoll = 50ms;
 constexpr int kPollsPerStatus = 20;  // each costs a round of etcd and of every rank
 constexpr auto kTimeoutAtEnd = 5min;
 
+// What keeps the solvers from the servers. A look may be slow, so none is taken while runs count.
+class Obstacle {
+ public:
+  std::string follow(StatusReader& reader, const json& status) {
+    const bool advances = std::exchange(committed_, status["committed"]) != status["committed"];
+    if (advances) {
+      idle_ = 0, text_.clear();
+    } else if (++idle_ % kStatusesPerLook == 0) {
+      text_ = reader.obstacle_to_solvers(status);
+    }
+    return text_;
+  }
+
+ private:
+  static constexpr int kStatusesPerLook = 5;
+  json committed_;
+  int idle_ = 0;
+  std::string text_;
+};
+
 std::string hold_up(const json& status, const cluster::Roster& roster) {
   if (status["waiting_for"] != "") return "Waiting for " + shown(status["waiting_for"]);
   if (status["settings"]["paused"] == true) return "The study is paused, until `quorra resume`.";
@@ -77,6 +97,7 @@ std::optional<launcher::Ending> launch_all(const Launching& launching,
   fmt::print("Watch it at {}\n", reader.page());
   Progress progress;
   OutlookWatcher outlook(directory);
+  Obstacle obstacle;
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   for (int poll = 0; !stop_requested; poll = (poll + 1) % kPollsPerStatus) {
     supervisors.keep();
@@ -88,7 +109,9 @@ std::optional<launcher::Ending> launch_all(const Launching& launching,
     if (poll == 0 || ending) {
       stay_on_record(roster, lease, launcher);
       do_without_a_supervisor(roster, host_config.host);
-      const json status = reader.ask_coordinators();
+      json status = reader.ask_coordinators();
+      if (!ending && status["waiting_for"] == "")
+        status["waiting_for"] = obstacle.follow(reader, status);
       progress.say(outlook.news(status));
       progress.update(status, hold_up(status, roster));
     }

@@ -82,6 +82,11 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   // journal/one-model.md.
   app.add_flag("--same-model", host_options.is_same_model,
                "Declare that your edit of the solver, its command or its inputs alters no result");
+  // Lets a script delete an unfinished study and begin again; there is no gain to measure. Off
+  // because a study that was purged or moved would be replaced unnoticed. Give it after a deletion
+  // of your own. See journal/bugs/an-empty-study-begins-where-one-was-lost.md.
+  app.add_flag("--allow-new", host_options.allows_new,
+               "Begin a new study if --dir has none, although an earlier one there is gone");
   app.add_option("--timeout", options->timeout_s,
                  "Give up if the servers' start makes no progress for this many seconds")
       ->capture_default_str();

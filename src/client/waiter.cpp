@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "client/fork_gate.h"
+#include "platform/os/os_network.h"
 #include "study/timeouts.h"
 
 namespace quorra::client {
@@ -44,6 +45,16 @@ void Waiter::check() {
           {}, [&](const AsyncTransport::News& news) { return (trouble = news.trouble).empty(); })) {
     last_contact_ = Clock::now();
     return;
+  }
+  // Not once it has been admitted: that release has answered, and the greeting proves nothing.
+  if (trouble.ends_with(kUseOneRelease) &&
+      !transport_.wait(
+          {}, [](const AsyncTransport::News& news) { return news.admitted.has_value(); })) {
+    throw Failure{QUORRA_FAILED,
+                  fmt::format("the study in {} is served by another release of Quorra than this "
+                              "solver's, which is {} ({}). Give the solver the library or Python "
+                              "package that came with the `quorra` command",
+                              config_.dir, QUORRA_VERSION, trouble)};
   }
   const Duration silence = Clock::now() - last_contact_;
   if (seconds(silence) > config_.patience_s) {

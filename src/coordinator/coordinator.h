@@ -96,6 +96,7 @@ struct Health {
   protocol::Settings settings_of_study_file;
   protocol::Rows rows;
   uint32_t replicas = 0;  // the copies that it keeps
+  std::set<RankName> voters;
   bool fully_replicated = false;
   bool checking = false;  // it would be settled, but that files have yet to be read after a stop
   // These two are left to amend_health.

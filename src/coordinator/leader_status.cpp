@@ -252,6 +252,7 @@ void Leader::describe(Health& health) const {
   health.serving = readers_.may_show();
   health.term = context_.term;
   health.replicas = context_.copies_wanted();
+  health.voters = context_.published().voters();
   health.published = published_index();
   health.epoch = context_.published().epoch();
   health.committed = context_.published().at(health.epoch).runs;

@@ -1,8 +1,12 @@
 """A host that only some can reach does not hold up the study."""
 
+import contextlib
+import time
+
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
+from audit.rig.site import Site
 
 
 @pytest.mark.parametrize(
@@ -50,3 +54,20 @@ def test_a_leader_that_a_python_reader_cannot_reach_is_replaced(site):
     chain = f"type filter hook input priority 0; {rule}"
     host.shell(f"nft 'table inet shut {{ chain input {{ {chain} }}; }}'")
     assert others[0].manifest() == [0, 1]
+
+
+def test_a_host_that_only_solvers_hosts_reach_unseats_nobody(site: Site) -> None:
+    site.revise(server={"ranks": 4})
+    *sound, cut_off = servers = site.add("n01", "n02", "n03", "n04")
+    sound[0].must("up", site.file, *site.over(*servers))
+    for host in site.add("s01", "s02", "s03"):
+        host.must("server", "--host", host.name, "--ranks", 0, "--coordinators", 0, "--etcd", 0)
+    assert sound[0].is_replicated()
+    before = [machine.processes() for machine in sound]
+    with contextlib.ExitStack() as cuts:
+        cuts.enter_context(cut_off.wire.deaf_to([machine.wire for machine in sound]))
+        for machine in sound:
+            cuts.enter_context(machine.wire.deaf_to([cut_off.wire]))
+        time.sleep(50)  # a silent host is marked after 30 s
+        assert [machine.processes() for machine in sound] == before
+        assert sound[0].counts(0)

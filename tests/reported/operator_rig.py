@@ -48,7 +48,11 @@ class Release:
         self.build = build.resolve()
         mount = 'mount --bind "$0" /proc/meminfo && exec "$@"'
         self.prefix = ["unshare", "--mount", "sh", "-c", mount, meminfo] if meminfo else []
-        self.environment = os.environ | {
+
+    @property
+    def environment(self) -> dict[str, str]:
+        """Not kept, since each test has notes of its own."""
+        return os.environ | {
             "PYTHONPATH": str(self.build / "python"),
             "PATH": f"{self.build / 'bin'}:{os.environ['PATH']}",
         }

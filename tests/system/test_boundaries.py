@@ -29,41 +29,23 @@ from system.test_packages_in_place import extend, study_with_package
 from system.test_work_dirs import WAITS, study_of
 
 
-@pytest.mark.parametrize("home", ["goes back too", "cannot be written"])
-def test_an_old_directory_serves_its_old_study_if_the_home_knows_no_better(
-    make_cluster: MakeCluster, tmp_path: Path, home: str
+def test_a_study_resumes_as_after_a_power_cut_if_all_that_it_wrote_goes_back(
+    make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
-    """guarantees.md, "Lost disks"."""
+    """guarantees.md, "Lost disks", which shows that no program can tell the two apart."""
     study, notes = make_cluster(synthetic_study(20)), tmp_path / "notes"
-    notes.mkdir() if home == "goes back too" else notes.touch()
     study.environment["XDG_STATE_HOME"] = str(notes)
     play(study.up(), [0])
     study.down()
-    folders = [one for one in (study.dir, notes) if one.is_dir()]
-    for folder in folders:
+    for folder in study.dir, notes:
         subprocess.run(["cp", "-a", folder, f"{folder}.old"], check=True)
     play(study.up(), [1])
     study.down()
     wait_until(lambda: not study.processes(), "the servers to end")
-    for folder in folders:
+    for folder in study.dir, notes:
         shutil.rmtree(folder)
         Path(f"{folder}.old").rename(folder)
     study.environment["QUORRA_ORIGINAL"] = str(study.dir)  # as a snapshot keeps its inodes
-    assert check_live(study.up()) == [0]
-
-
-def test_up_begins_an_empty_study_where_a_stopped_one_was_lost(make_cluster: MakeCluster) -> None:
-    """servers.md, "After a reboot"."""
-    study = make_cluster(synthetic_study(20)).up()
-    play(study, [0])
-    study.down()
-    wait_until(lambda: not study.processes(), "the servers to end")
-    lost = study.dir.rename(study.home / "lost")
-    assert study.up().status()["committed"] == 0
-    assert (study.dir / "secret").read_bytes() != (lost / "secret").read_bytes()
-    study.down()
-    shutil.rmtree(study.dir)
-    lost.rename(study.dir)
     assert check_live(study.up()) == [0]
 
 

@@ -60,7 +60,61 @@ def test_a_study_that_was_stopped_and_deleted_is_begun_afresh_on_any_host(
     for host in hosts:
         wait_until(lambda: not host.processes(), "its nodes to end")
         shutil.rmtree(host.dir)
-        assert host.up().status()["committed"] == 0
+        assert host.up("--allow-new").status()["committed"] == 0
+
+
+def without_a_home(study: Cluster) -> Cluster:
+    study.environment["XDG_STATE_HOME"] = str(study.study_file / "no folder")
+    return study
+
+
+@pytest.mark.parametrize("has_a_home", [True, False])
+def test_no_study_is_begun_unasked_where_one_was_lost(
+    make_cluster: MakeCluster, has_a_home: bool
+) -> None:
+    study = make_cluster(STUDY) if has_a_home else without_a_home(make_cluster(STUDY))
+    play(study.up(), [0])
+    study.down()
+    lost = study.dir.rename(study.home / "lost")
+    for command in "up", "run":
+        refusal = study.quorra(command, study.study_file, check=False)
+        assert refusal.returncode == 2 and "--allow-new" in refusal.stderr
+    lost.rename(study.dir)
+    assert check_live(study.up("--allow-new")) == [0]
+
+
+@pytest.mark.parametrize("has_a_home", [True, False])
+def test_a_study_that_has_ended_is_run_again_unasked_but_not_served_empty(
+    make_cluster: MakeCluster, has_a_home: bool
+) -> None:
+    study = make_cluster(synthetic_study(3))
+    for _ in range(2):
+        (study if has_a_home else without_a_home(study)).run()
+        shutil.rmtree(study.dir)
+    assert "--allow-new" in study.quorra("up", study.study_file, check=False).stderr
+
+
+def test_a_rollback_is_noticed_without_a_home(make_cluster: MakeCluster) -> None:
+    study = without_a_home(make_cluster(STUDY))
+    play(study.up(), [0])
+    study.down()
+    subprocess.run(["cp", "-a", study.dir, old := study.home / "old"], check=True)
+    play(study.up(), [1])
+    study.down()
+    shutil.rmtree(study.dir)
+    old.rename(study.dir)
+    study.environment["QUORRA_ORIGINAL"] = str(study.dir)  # as a snapshot keeps its inodes
+    study.up("--no-wait")
+    wait_until(lambda: "old copies" in study.status()["waiting_for"], "a refusal")
+    assert not study.status()["serving"]
+
+
+def test_a_study_of_which_no_note_can_be_kept_does_not_start(make_cluster: MakeCluster) -> None:
+    study = without_a_home(make_cluster(STUDY))
+    (study.home / f".quorra-notes.{os.geteuid()}").touch()
+    refusal = study.quorra("up", study.study_file, check=False)
+    assert refusal.returncode == 2 and "Set XDG_STATE_HOME" in refusal.stderr
+    assert not study.dir.exists()
 
 
 @needs_mounts

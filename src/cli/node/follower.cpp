@@ -27,7 +27,7 @@ Follower::Follower(const study::StudyDirectory& directory, std::string host)
 
 Follower::~Follower() {
   thread_ = {};
-  study::FileHighWaterMark::copy_to_home(roster_.directory(), defined_at_);
+  study::FileHighWaterMark::copy_to_notes(roster_.directory(), defined_at_);
 }
 
 void Follower::work(const std::stop_token& stop) {
@@ -54,7 +54,7 @@ void Follower::work(const std::stop_token& stop) {
 
 Duration Follower::follow(const std::stop_token& stop) {
   if (acts_for_the_directory())
-    study::FileHighWaterMark::copy_to_home(roster_.directory(), defined_at_);
+    study::FileHighWaterMark::copy_to_notes(roster_.directory(), defined_at_);
   renew_results();
   roster_.map().refresh(cluster::Roster::kRevisionKey);
   if (followed_ == roster_.revision() && !study::has_proposal(roster_.directory().path()))

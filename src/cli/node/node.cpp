@@ -26,6 +26,7 @@ constexpr Duration kCalmRound = 500ms;
 constexpr Duration kCalmAfter = 3s;
 constexpr Duration kCheckPeriod = 1s;
 constexpr Duration kBetweenErrors = 10s;
+constexpr Duration kCallerRemembered = 30s;  // a solver that waits calls far more often
 constexpr Duration kLastMoment = 100ms;
 // A supervisor whose lock file was deleted has so many checks to put it back.
 constexpr int kMissesWithoutFile = 10;
@@ -194,6 +195,11 @@ void Node::announce_recovery() {
   disturbance_.notify_one();
 }
 
+void Node::announce_voters(std::set<std::string> ranks) {
+  const std::lock_guard lock(mutex_);
+  voters_ = std::move(ranks);
+}
+
 void Node::note_progress_of_recovery() {
   const std::lock_guard lock(mutex_);
   if (node_status_ && node_status_->recovering) node_status_->bytes_read = bytes_read_from_files();
@@ -307,11 +313,16 @@ void Node::exchange_with_roster() {
         etcd_members_[spec.name] = roster_.node_status(spec.name);
     }
   }
+  if (node_status_)
+    node_status_->hears_another_release =
+        Time::clock::now() - kCallerRemembered < last_call_from_another_release();
   const std::optional<cluster::NodeStatus> node_status = node_status_;
+  const std::set<std::string> voters = std::exchange(voters_, {});
   lock.unlock();
   if (node_status && *node_status != roster_.node_status(spec_.name)) {
     roster_.set(spec_.name, *node_status);
   }
+  if (!voters.empty()) roster_.set_voters(voters);
 }
 
 // A coordinator cannot change its etcd while it runs, so it is started afresh.

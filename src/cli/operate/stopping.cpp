@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "api/client/access.h"
 #include "cli/operate/restore.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
@@ -47,6 +48,22 @@ void level_high_water_marks(const study::StudyDirectory& directory,
   }
 } catch (const UserError&) {
   // The highest mark stands, and a full disk must not keep the study from stopping.
+}
+
+// Unless a leader says otherwise, the note of a running study stands.
+void note_how_far_it_got(const study::StudyDirectory& directory) try {
+  using study::Reached;
+  if (study::FileHighWaterMark(directory, "").heed_notes().read() == 0)
+    return study::note_reached(directory.path(), Reached::kNoRun);
+  api::ApiClient api(api::api_access(directory), 0ms, [] { return true; });
+  const nlohmann::json runs = api.get("/v1/status").at("runs");
+  if (runs.is_null()) return;
+  const bool has_ended = runs.at("waiting") == 0 && runs.at("running") == 0;
+  study::note_reached(directory.path(), runs.at("committed") == 0 ? Reached::kNoRun
+                                        : has_ended               ? Reached::kEveryRun
+                                                                  : Reached::kSomeRuns);
+} catch (const std::runtime_error&) {
+  // Nothing may keep the study from stopping.
 }
 
 // Those of these nodes' hosts that accept a connection for one, as a frozen process's kernel does.
@@ -196,6 +213,7 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs,
   const cluster::ServerMode down = {.ends_jobs = has_far_jobs && jobs == Jobs::kEnded};
   if (has_others) heard = hosts_that_answer(directory, roster);
   if (started && roster.mode().supersedes(*started)) return {};
+  if (roster.mode().kind != down.kind) note_how_far_it_got(directory);
   note_told(roster, heard, {});  // first, so that it travels with the order
   try {
     roster.set(down);

@@ -9,6 +9,7 @@
 #include "api/client/tokens.h"
 #include "cli/report/missing_launcher.h"
 #include "cli/report/outlook.h"
+#include "cli/report/solvers_way.h"
 #include "cli/report/table.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
@@ -99,6 +100,13 @@ json StatusReader::ask_coordinators() {
   return status;
 }
 
+std::string StatusReader::obstacle_to_solvers(const json& status) {
+  roster_.refresh();
+  const std::string other = solvers_of_another_release(roster_);
+  if (!other.empty() || !status["leader"].is_string()) return other;
+  return missing_relay(roster_, status["leader"]);
+}
+
 std::string StatusReader::page(bool asked) {
   if (asked ? others_can_read(STDOUT_FILENO) : !::isatty(STDOUT_FILENO)) {
     return "the link that `quorra view` prints in a terminal (it is kept out of logs)";
@@ -162,6 +170,8 @@ json StatusReader::read() {
   status["stopped"] = !any_running;
   if (status["serving"] == true && status["waiting_for"] == "")
     status["waiting_for"] = missing_launcher(api_, roster_);
+  if (status["serving"] == true && status["waiting_for"] == "")
+    status["waiting_for"] = obstacle_to_solvers(status);
   if (status["serving"] == true && status["waiting_for"] == "" &&
       status["settings"]["paused"] != true && roster_.is_running(cluster::kLauncherName)) {
     const std::string reason = launcher::read_wait_reason(directory_.path());

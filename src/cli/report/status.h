@@ -21,6 +21,8 @@ class StatusReader {
   nlohmann::json read();
   // The same, less what the roster adds.
   nlohmann::json ask_coordinators();
+  // What keeps solvers from a study with that status, or empty. It may take a second.
+  std::string obstacle_to_solvers(const nlohmann::json& status);
   // The link to the live page, for printing; empty if no coordinator answers. It holds a token, so
   // it is only for a terminal, or for one who `asked` for it and whose output others cannot read.
   // Otherwise this says how to get it.

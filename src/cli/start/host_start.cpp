@@ -129,7 +129,7 @@ void check_knows_the_nodes(const cluster::Roster& roster, const cluster::HostCon
 HostStart prepare_start(const study::StudyDirectory& directory, const Request& request,
                         const std::vector<cluster::MapItem>& heard) {
   cluster::Roster known(directory, cluster::Roster::Changes::kInMemory);
-  known.map().merge(heard);
+  known.map().hear(heard);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForOwnSupervisor;
   cluster::LockWatch locks(known.lock_files());
   uint64_t others_mark = 0;
@@ -146,7 +146,11 @@ HostStart prepare_start(const study::StudyDirectory& directory, const Request& r
     seen = observe(directory, known, request, locks, others_mark);
   }
 
-  const cluster::HostConfig here = cluster::local_host_config(known, request.host_config);
+  cluster::HostConfig here = cluster::local_host_config(known, request.host_config);
+  if (request.command == Request::Command::kServer && here.base_port == 0 &&
+      !known.spec(cluster::supervisor_name(here.host))) {
+    here.base_port = cluster::start_keys(known).server.base_port;
+  }
   check_knows_the_nodes(known, here);
   HostStart start{here, decide(request, seen), known, seen.origin, others_mark};
   start.is_a_boot = request.command == Request::Command::kBoot;

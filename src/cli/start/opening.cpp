@@ -252,7 +252,7 @@ std::string host_for_jobs(const study::Study& study, const study::StudyDirectory
 uint32_t ranks_to_begin(const HostStart& start) {
   const study::StudyDirectory& directory = start.roster.directory();
   const bool is_new =
-      start.others_mark == 0 && study::FileHighWaterMark(directory, "").heed_home().read() == 0;
+      start.others_mark == 0 && study::FileHighWaterMark(directory, "").heed_notes().read() == 0;
   return is_new ? directory.layout().home_ranks : 0;
 }
 

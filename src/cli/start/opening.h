@@ -18,6 +18,7 @@ struct HostOptions {
   std::string remote_shell;       // how to run a command line on {host}
   std::optional<uint32_t> ranks;  // how many to start; `quorra server` brings the rest
   std::string group;              // to open the directory to
+  bool allows_new = false;        // although an earlier study at that path is gone
   bool is_same_model = false;     // although the command or the templates have changed
 };
 

@@ -18,6 +18,8 @@
 #include "study/config/resumed_study.h"
 #include "study/config/study_file.h"
 #include "study/directory/names.h"
+#include "study/directory/notes.h"
+#include "study/directory/whereabouts.h"
 
 namespace quorra::cli {
 namespace {
@@ -45,6 +47,15 @@ void await_reader(const study::StudyDirectory& directory) {
   while (is_read() && !stop_requested && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(100ms);
   }
+}
+
+void check_none_is_lost(const fs::path& study_file, const fs::path& path,
+                        Request::Command command) {
+  if (is_there(path / study::Entry::kRoster)) return;  // it is damaged, which is said later
+  study::check_no_study_is_missing(path);
+  // An import, or a study in Python, writes its file in the directory, and then sends the runs.
+  study::check_no_runs_are_missing(
+      path, study_file, command == Request::Command::kRun || study::lies_in(study_file, path));
 }
 
 void give_back(const study::StudyDirectory& directory) try {
@@ -124,8 +135,11 @@ StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
                     study_file.string()));
   }
   if (command == Request::Command::kRun) launcher::check_placeholders(study_, path);
-  if (!study::StudyDirectory::holds_study(path))  // so that a refusal leaves no directory
+  study::Notes(path, study_file).check_can_be_kept();
+  if (!study::StudyDirectory::holds_study(path)) {  // so that a refusal leaves no directory
+    if (!host_options.allows_new) check_none_is_lost(study_file, path, command);
     model_.emplace(study_, path, host_options.is_same_model, command == Request::Command::kRun);
+  }
   start(path, host_options, command);
 }
 
@@ -185,6 +199,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   // At once, since further allocations leave when they find that the study has ended.
   if (!reading_) launcher::clear_ending(directory_->path());
   commit_to_start(start);
+  if (!reading_) study::Notes(path, study_file_).record();
   cluster::Roster& roster = roster_.emplace(*directory_);
   if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
   // A study that was cut short is launched again only by `quorra run`, and with its new file.
@@ -292,6 +307,7 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   has_served_ = true;
   if (new_host_) new_host_->dismiss();
   if (reading_) return true;
+  study::note_reached(directory_->path(), study::Reached::kSomeRuns);
   const bool launches = run_lock_ != nullptr;
   if (edit_->follow_missed_edits(*roster_, launches))
     model_.emplace(study_, directory_->path(), is_same_model_, launches);
@@ -319,6 +335,7 @@ bool StartedStudy::settle_edit(std::chrono::seconds timeout) try {
 }
 
 void StartedStudy::leave_up() {
+  study::note_reached(directory_->path(), study::Reached::kSomeRuns);
   if (edit_) edit_->leave_waiting();
   own_mode_.reset();
   if (new_host_) new_host_->dismiss();

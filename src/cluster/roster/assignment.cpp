@@ -244,8 +244,18 @@ void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_c
                            const std::set<std::string>& answering, const FindsData& finds_data) {
   std::set<std::string> left = stopped_hosts(roster, answering);
   for (const HostConfig& host_config : host_configs) left.erase(host_config.host);
+  const std::vector<NodeSpec> nodes = nodes_on(roster, left);
+  // A host that has no server is there to relay or to run solvers, which no other does in its
+  // place.
   std::set<std::string> emptied = left;
-  for (NodeSpec spec : nodes_on(roster, left)) {
+  std::erase_if(emptied, [&](const std::string& host) {
+    const NodeSpec supervisor = roster.spec(supervisor_name(host)).value();
+    return !supervisor.lent && !supervisor.home &&
+           std::ranges::none_of(nodes, [&](const NodeSpec& spec) {
+             return spec.host_config.host == host && spec.role != Role::kLauncher;
+           });
+  });
+  for (NodeSpec spec : nodes) {
     std::vector<HostConfig> takers = host_configs;
     std::erase_if(takers, [&](const HostConfig& taker) {
       return !can_move(roster, spec, taker.host, finds_data);

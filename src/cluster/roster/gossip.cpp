@@ -131,12 +131,12 @@ void RosterGossip::begin(std::unique_ptr<Link> link, bool calling, const std::st
   silent_.insert(called);
 }
 
-// A caller that sends items waits for one more answer, and so knows that they have been stored.
+// A caller that sends items waits for one more answer, and so knows that they have been taken in.
 bool RosterGossip::hear(Exchange& exchange, bool calling, const Offer& theirs) {
   if (theirs.digests.size() != kBuckets) throw CorruptData("not a roster's digests");
   highest_mark_ = std::max(highest_mark_, theirs.mark);
   roster_.heed_mark(theirs.items, theirs.mark);
-  roster_.map().merge(theirs.items);
+  roster_.map().hear(theirs.items);
   follow_roster();
   Offer ours = bare_offer();
   if (theirs.wants_mark) ours.mark = mark_of(roster_);

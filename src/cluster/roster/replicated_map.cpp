@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <charconv>
 #include <mutex>
 #include <ranges>
@@ -40,6 +41,11 @@ std::optional<MapItem> item_in(const std::string& key, const std::string& conten
   if (rest == text.data() || rest == end) return std::nullopt;
   item.text.assign(rest + 1, end);
   return item;
+}
+
+void check_key(const std::string& key) {
+  if (key.empty() || key[0] == '.' || key.find('/') != std::string::npos)
+    throw CorruptData("an item's key is not a file name");
 }
 
 // Once in each process, which may read the folder many times.
@@ -159,11 +165,31 @@ void ReplicatedMap::post_successor(const std::string& key, const std::string& te
 void ReplicatedMap::merge(const std::vector<MapItem>& items) {
   refresh();
   for (const MapItem& item : items) {
-    if (item.key.empty() || item.key[0] == '.' || item.key.find('/') != std::string::npos) {
-      throw CorruptData("an item's key is not a file name");
-    }
+    check_key(item.key);
     if (is_news(item)) store(item);
   }
+}
+
+void ReplicatedMap::hear(const std::vector<MapItem>& items) {
+  refresh();
+  for (const MapItem& item : items) {
+    check_key(item.key);
+    if (!is_news(item)) continue;
+    remember(item);
+    only_heard_.push_back(item.key);
+  }
+  if (only_heard_.empty() || !may_store_()) return;
+  for (const std::string& key : std::exchange(only_heard_, {})) {
+    try {
+      write(items_.at(key));
+    } catch (const FileError&) {
+      only_heard_.push_back(key);
+    }
+  }
+}
+
+bool ReplicatedMap::is_only_heard(const std::string& key) const {
+  return std::ranges::count(only_heard_, key) > 0;
 }
 
 bool ReplicatedMap::is_news(const MapItem& item) const {
@@ -174,6 +200,7 @@ bool ReplicatedMap::is_news(const MapItem& item) const {
 
 void ReplicatedMap::remember(const MapItem& item) {
   items_[item.key] = item;
+  std::erase(only_heard_, item.key);
   ++changes_;
 }
 

@@ -51,8 +51,13 @@ class ReplicatedMap {
   void post_anew(const std::string& key, const std::string& text, uint64_t least_version = 0);
   // Gives it the very next version, so that it loses to any later one that we have not heard of.
   void post_successor(const std::string& key, const std::string& text);
-  // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
+  // Stores those that are news, in order. Throws UserError, and CorruptData for an impossible key.
   void merge(const std::vector<MapItem>& items);
+  // The same for items that another host has. One that cannot be written is remembered, and the
+  // next call tries again: a host whose disk is full must still hear that it is to stop, or is
+  // drained.
+  void hear(const std::vector<MapItem>& items);
+  bool is_only_heard(const std::string& key) const;
   // Writes again each file that is missing or damaged, and names it on standard error. With
   // `renew`, which is for when no other process uses the folder, it brings every spare up to date
   // as well.
@@ -73,6 +78,7 @@ class ReplicatedMap {
   std::filesystem::path spares_;
   std::function<bool()> may_store_;
   std::map<std::string, MapItem> items_;
+  std::vector<std::string> only_heard_;  // the keys that hear() has yet to write
   uint64_t changes_ = 0;
   bool unreadable_ = false;  // at the last try
   std::filesystem::file_time_type folder_written_;

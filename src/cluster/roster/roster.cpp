@@ -68,8 +68,8 @@ void from_json(const nlohmann::json& json, HostConfig& config) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartKeys, server, runs, scheduler, silence_timeout,
                                    step_timeout)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port, starts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering,
-                                   bytes_read)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, address, url, dir, pid, problem,
+                                                recovering, bytes_read, hears_another_release)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up, ends_jobs,
                                                 follows)
 
@@ -115,6 +115,7 @@ std::array<std::filesystem::path, 2> roster_folders(const study::StudyDirectory&
 }
 
 constexpr char kKeptHostsKey[] = "kept-hosts.presence";
+constexpr char kVotersKey[] = "voting-ranks.presence";
 
 std::string runner_key(const std::string& host) {
   return "run-" + host + Roster::kNodeStatusSuffix;
@@ -378,6 +379,22 @@ std::string Roster::revision() const { return read<std::string>(kRevisionKey).va
 
 void Roster::set_revision(const std::string& digest) { map_.post(kRevisionKey, to_text(digest)); }
 
+std::set<std::string> Roster::hosts_of_voters() const {
+  const auto voters = read<std::set<std::string>>(kVotersKey);
+  std::set<std::string> hosts;
+  for (const NodeSpec& spec : specs()) {
+    if (spec.role == Role::kRank && spec.state != NodeSpec::State::kRetired &&
+        (!voters || voters->contains(spec.name))) {
+      hosts.insert(spec.host_config.host);
+    }
+  }
+  return hosts;
+}
+
+void Roster::set_voters(const std::set<std::string>& ranks) {
+  map_.post(kVotersKey, to_text(ranks));
+}
+
 std::optional<study::Definition> Roster::take_late_edit(const study::Cache& present) {
   std::optional<study::Definition> own = definition_of_format_7();
   if (!own) return std::nullopt;
@@ -533,7 +550,10 @@ void Roster::store(const Roster& draft) {
   // The start keys last, since a start applies only what differs from them.
   std::ranges::stable_partition(items,
                                 [](const MapItem& item) { return item.key != kStartKeysKey; });
-  map_.merge(items);
+  const auto own = std::ranges::stable_partition(
+      items, [&](const MapItem& item) { return draft.map_.is_only_heard(item.key); });
+  map_.hear({items.begin(), own.begin()});
+  map_.merge({own.begin(), own.end()});
 }
 
 bool Roster::wants(const std::string& host) const {

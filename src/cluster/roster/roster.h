@@ -72,6 +72,7 @@ struct NodeStatus {
   std::string problem;      // why it ended, if it failed
   bool recovering = false;  // a rank is reading its disk, and the rest is from its last process
   uint64_t bytes_read = 0;  // so far, while it is
+  bool hears_another_release = false;  // such a caller of this study was refused a moment ago
   bool operator==(const NodeStatus&) const = default;
 };
 
@@ -166,6 +167,9 @@ class Roster {
   // the others when to look.
   std::string revision() const;
   void set_revision(const std::string& digest);
+  // The hosts of the ranks that vote, as a leader last said; until one has, those of all ranks.
+  std::set<std::string> hosts_of_voters() const;
+  void set_voters(const std::set<std::string>& ranks);
   // Format 7 kept the definition here.
   std::optional<study::Definition> definition_of_format_7() const;
   // That, once, if it is later than the one which the ledger has had since the upgrade, because its

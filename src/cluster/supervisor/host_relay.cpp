@@ -61,7 +61,7 @@ class HostRelay::Thread {
           "the relay has no room for more links. Raise `ulimit -n`, or lower runs.concurrency");
     };
     relay_.emplace(loop_, credentials_, bind_port(address, host_),
-                   Relay::Options{.on_full = on_full});
+                   Relay::Options{.host = host_, .on_full = on_full});
     relay_->serve(servers_);
     spdlog::info("it relays solvers' links at {}", address_.text());
   }
@@ -90,6 +90,8 @@ void HostRelay::follow(const Roster& roster, const study::ServerSpec& server,
   study::FileContacts contacts(roster.directory().path());
   if (thread_ && thread_->port() != server.relay_port) thread_.reset();
   if (server.relay_port == 0) return contacts.announce_relays({});
+  // No solver is expected, and a copy that is only looked at must not take its original's port.
+  if (const ServerMode mode = roster.mode(); mode.reading && !mode.was_up) return thread_.reset();
 
   Relay::Servers servers;
   std::set<Address> on_their_hosts;

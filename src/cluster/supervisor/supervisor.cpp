@@ -139,6 +139,7 @@ void Supervisor::follow_roster() {
     const std::string& host = spec.host_config.host;
     if (roster_.absence(host) == Absence::kNone) present_.insert(host);
   }
+  of_voters_ = roster_.hosts_of_voters();
   to_run_.clear();
   to_stop_.clear();
   for (const NodeSpec& spec : roster_.specs()) {
@@ -210,13 +211,15 @@ void Supervisor::demote_silent_hosts() {
   }
 }
 
+// Of the voters' hosts, so that it is on the side that can go on. Other hosts may answer both
+// sides.
 bool Supervisor::hears_a_majority() const {
   const auto heard = [this](const std::string& host) {
     const auto answer = gossip_.last_answered().find(host);
     return host == host_ || (answer != gossip_.last_answered().end() &&
                              loop_.now() - answer->second < kHostSilence / 2);
   };
-  return 2 * std::ranges::count_if(present_, heard) > std::ssize(present_);
+  return 2 * std::ranges::count_if(of_voters_, heard) > std::ssize(of_voters_);
 }
 
 // A batch job drains its host when it is told to stop. If it is killed instead, the first host that

@@ -54,6 +54,7 @@ class Supervisor {
   uint64_t up_by_ = 0;                 // the version of the last order to stay up
   std::set<std::string> hosts_noted_;  // see whereabouts.h
   std::set<std::string> present_;      // the hosts that are neither drained nor absent
+  std::set<std::string> of_voters_;    // those of the ranks that vote
   std::vector<Address> to_warn_;  // where a host would be if it had gone back to when it was alone
   Time listen_until_;             // for such a warning, before any coordinator is started
   std::vector<NodeSpec> to_run_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
+
 #include "platform/os/os_network.h"
 #include "platform/os/socket.h"
 
@@ -10,6 +12,8 @@ namespace {
 
 constexpr std::array<char, 6> kMagic{'Q', 'U', 'O', 'R', 'R', 'A'};
 
+std::atomic<Time> another_release_called = Time::min();
+
 ByteView raw(const auto& value) { return std::as_bytes(std::span(&value, 1)); }
 
 [[noreturn]] void refuse(std::string_view why) {
@@ -17,6 +21,8 @@ ByteView raw(const auto& value) { return std::as_bytes(std::span(&value, 1)); }
 }
 
 }  // namespace
+
+Time last_call_from_another_release() { return another_release_called; }
 
 LinkKey::LinkKey(const Credentials& credentials)
     : key(derive_key(credentials, "link")), study(checksum(bytes_of(credentials.study_id))) {}
@@ -59,9 +65,10 @@ void Handshake::on_hello() {
   const Hello& hello = theirs_.hello;
   if (hello.magic != kMagic) throw HandshakeError("the peer is not a Quorra process");
   if (mine_.side == Side::kListener) say(raw(mine_));
-  if (hello.version != mine_.version) {
-    refuse(fmt::format("the peer speaks protocol {}, not {}; use one release of Quorra throughout",
-                       hello.version, mine_.version));
+  if (hello.version != mine_.version && hello.study == mine_.study) {
+    if (mine_.side == Side::kListener) another_release_called = Time::clock::now();
+    refuse(fmt::format("the peer speaks protocol {}, not {}; {}", hello.version, mine_.version,
+                       kUseOneRelease));
   }
   // TCP can connect a socket to itself, when it dials a free port of its own host.
   if (hello.side == mine_.side) throw HandshakeError("nothing is listening there");

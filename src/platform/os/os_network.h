@@ -12,6 +12,11 @@ namespace quorra::inline platform {
 // How the reason given to on_closed begins when the peer has another secret, study, protocol
 // version or address. Trying that same peer again will not help.
 constexpr std::string_view kHandshakeRefused = "handshake refused";
+// How it ends if the peer belongs to this study, and has another protocol version.
+constexpr std::string_view kUseOneRelease = "use one release of Quorra throughout";
+
+// When any listener of this process last refused such a peer, or Time::min(). Thread-safe.
+Time last_call_from_another_release();
 
 // The real Network: encrypted links over TCP, as specified in docs/operating/security.md. An
 // address is "host:port", where the host is a name, an IPv4 address, or an IPv6 address in

@@ -34,6 +34,7 @@ class Relay::Passage : public std::enable_shared_from_this<Passage> {
   }
 
   void call(const Address& server) {
+    if (server.empty()) return answer(relay_.options_.host);
     if (const std::string why = relay_.why_not(server); !why.empty()) return answer(why);
     is_to_coordinator_ = relay_.servers_.coordinators.contains(server);
     relay_.to_coordinators_ += is_to_coordinator_;

@@ -22,6 +22,7 @@ class Relay {
   };
   struct Options {
     size_t most_links = most_within_descriptor_limit();  // each takes two descriptors
+    std::string host;                                    // as it calls itself when it is asked
     Task on_full = [] {};                                // it has turned a caller away
   };
 

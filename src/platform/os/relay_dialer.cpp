@@ -14,7 +14,8 @@ std::string_view host_of(std::string_view address) { return address.substr(0, ad
 
 }  // namespace
 
-// Tries each relay in turn, until one has proved itself. That one's answer is final.
+// Tries each relay in turn, until one has proved itself. That one's answer ends the call, since the
+// server may be dead. But unless it has reached the server, the next call goes to another.
 class RelayDialer::Call {
  public:
   Call(std::shared_ptr<RelayDialer> dialer, Address server, Socket::Dialed done)
@@ -27,12 +28,13 @@ class RelayDialer::Call {
 
  private:
   const Address& relay() const { return relays_[tried_]; }
-  Record& record() const { return dialer_->records_[relay()]; }
+  Record& record() const { return dialer_->records_[{relay(), {}}]; }
+  Record& route() const { return dialer_->records_[{relay(), server_}]; }
   OsLoop& loop() const { return dialer_->loop_; }
 
   void call() {
-    record().last_called = loop().now();
-    record().doubted_from = std::min(record().doubted_from, loop().now() + kRelayDoubtedAfter);
+    for (Record* const each : {&record(), &route()})
+      *each = {std::min(each->doubted_from, loop().now() + kRelayDoubtedAfter), loop().now()};
     dialing_ = Socket::dial(loop(), relay(), [this](auto socket, const std::string& problem) {
       socket_ = std::move(socket);
       socket_ ? open() : fail(problem);
@@ -61,6 +63,7 @@ class RelayDialer::Call {
   // `done_` may destroy this.
   void finish(const std::string& problem) {
     opening_.reset();
+    route().doubted_from = problem.empty() ? Time::max() : loop().now();
     const Socket::Dialed done = std::move(done_);
     if (problem.empty()) return done(std::move(socket_), "");
     socket_.reset();
@@ -90,9 +93,12 @@ std::shared_ptr<void> RelayDialer::dial(const Address& server, Socket::Dialed do
 std::vector<Address> RelayDialer::best_first_for(const Address& server) {
   std::vector<Address> relays = relays_;
   std::ranges::sort(relays, {}, [&, now = loop_.now()](const Address& relay) {
-    const Record& record = records_[relay];
-    return std::tuple(now >= record.doubted_from ? record.last_called : Time::min(),
-                      host_of(relay) != host_of(server), checksum(bytes_of(relay + server), seed_));
+    const auto turn = [&](const Address& to) {
+      const Record& record = records_[{relay, to}];
+      return now >= record.doubted_from ? record.last_called : Time::min();
+    };
+    return std::tuple(std::max(turn({}), turn(server)), host_of(relay) != host_of(server),
+                      checksum(bytes_of(relay + server), seed_));
   });
   return relays;
 }

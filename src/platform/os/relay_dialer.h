@@ -10,7 +10,8 @@ namespace quorra::inline platform {
 
 // Calls servers by way of relays (relay.h), or directly while there are none. It prefers a relay on
 // the server's own host, and otherwise spreads the servers over the relays. It passes over a relay
-// that refuses calls or leaves them unanswered, for as long as another does better.
+// that refuses calls, leaves them unanswered or does not reach that server, for as long as another
+// does better.
 //
 // Use it only on the loop's thread.
 class RelayDialer : public std::enable_shared_from_this<RelayDialer> {
@@ -39,7 +40,8 @@ class RelayDialer : public std::enable_shared_from_this<RelayDialer> {
   const uint64_t seed_;
   std::vector<Address> relays_;
   Time list_again_at_ = Time::min();
-  std::map<Address, Record> records_;
+  // By relay and server. With no server, it is of the relay's own answers.
+  std::map<std::pair<Address, Address>, Record> records_;
 };
 
 }  // namespace quorra::inline platform

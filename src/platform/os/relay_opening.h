@@ -4,6 +4,7 @@
 //    So only a holder of the study's secret gets further, whatever address it has dialled.
 // 2. The caller names a server, as host:port. The relay answers with nothing once that server's
 //    machine has taken the call, or else with the reason. Each text follows its size, in two bytes.
+//    To an empty name it answers with that of its own host, and closes.
 // 3. The relay then passes bytes both ways. The caller opens a link with the server as if it had
 //    dialled it, so the relay learns none of its keys. Whoever alters step 2 can only make that
 //    fail.

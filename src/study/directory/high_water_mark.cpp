@@ -10,13 +10,14 @@
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
-#include "study/directory/whereabouts.h"
+#include "study/directory/notes.h"
 
 namespace quorra::study {
 namespace {
 
 const std::string kCreated = "created";
 const std::string kName = "name";
+const std::string kNote = "mark";
 const std::string kFounders = "founders-";
 // Each file has a twin, or a bad sector could not be passed over without hiding a rollback.
 const std::string kTwin = ".twin";
@@ -61,21 +62,22 @@ std::array<std::filesystem::path, 2> twins(const std::filesystem::path& file) {
 // Less any that is damaged, and whose twin is sound.
 std::map<std::string, std::string> read_marks(const std::filesystem::path& folder) {
   const auto has_a_twin = [&](const std::string& name) {
-    return name == kName ||
+    return name == kName || name == Notes::kRecord ||
            line_in(try_read_file(folder / FileHighWaterMark::twin_of(name)).value_or(""))
                .has_value();
   };
   std::map<std::string, std::string> files = read_folder(folder, has_a_twin);
-  files.erase(kName);
+  files.erase(kName), files.erase(Notes::kRecord);
   std::erase_if(files,
                 [&](const auto& file) { return !line_in(file.second) && has_a_twin(file.first); });
   return files;
 }
 
 std::optional<Level> highest_mark(const std::filesystem::path& folder,
-                                  const std::optional<std::string>& at_home) {
+                                  const std::vector<std::string>& notes) {
   std::optional<Level> highest;
-  if (at_home) highest = Level::in(at_home);
+  for (const std::string& note : notes)
+    (highest ? *highest : highest.emplace()).include(Level::in(note));
   for (const auto& [name, text] : read_marks(folder)) {
     if (name.starts_with(kFounders) && line_in(text)) continue;
     (highest ? *highest : highest.emplace()).include(Level::in(text));
@@ -83,10 +85,10 @@ std::optional<Level> highest_mark(const std::filesystem::path& folder,
   return highest;
 }
 
-// Empty if there can be none.
-std::filesystem::path note_of(const StudyDirectory& directory) {
+// Nothing if there can be no note.
+std::optional<std::string> subject_of_note(const StudyDirectory& directory) {
   const auto name = try_read_file(directory.path() / Entry::kWitness / kName);
-  return name ? note_at_home("mark", directory.timeline() + *name) : "";
+  return name ? std::optional(directory.timeline() + *name) : std::nullopt;
 }
 
 }  // namespace
@@ -122,29 +124,31 @@ void FileHighWaterMark::give_a_name(const StudyDirectory& directory) try {
   // The next start tries again.
 }
 
-void FileHighWaterMark::copy_to_home(const StudyDirectory& directory, uint64_t published) try {
-  const std::filesystem::path note = note_of(directory);
-  const std::optional<std::string> noted = try_read_file(note);
-  Level mark = highest_mark(directory.path() / Entry::kWitness, noted).value_or(Level());
+void FileHighWaterMark::copy_to_notes(const StudyDirectory& directory, uint64_t published) try {
+  const std::optional<std::string> subject = subject_of_note(directory);
+  if (!subject) return;
+  const Notes notes(directory.path());
+  Level mark = highest_mark(directory.path() / Entry::kWitness, notes.read(kNote, *subject))
+                   .value_or(Level());
   mark.include({published});
-  if (!note.empty() && mark.index > 1 && mark.text() != noted && !directory.is_replaced())
-    replace_file(note, mark.text(), 0600);
+  if (mark.index > 1 && !directory.is_replaced()) notes.write(kNote, *subject, mark.text());
 } catch (const FileError&) {
   // Likewise the next call.
 }
 
-FileHighWaterMark& FileHighWaterMark::heed_home() {
-  at_home_ = try_read_file(note_of(directory_));
+FileHighWaterMark& FileHighWaterMark::heed_notes() {
+  if (const auto subject = subject_of_note(directory_))
+    noted_ = Notes(directory_.path()).read(kNote, *subject);
   return *this;
 }
 
 std::optional<uint64_t> FileHighWaterMark::read() {
-  const std::optional<Level> highest = highest_mark(file_.parent_path(), at_home_);
+  const std::optional<Level> highest = highest_mark(file_.parent_path(), noted_);
   return highest ? std::optional(highest->index) : std::nullopt;
 }
 
 HighWaterMark::Terms FileHighWaterMark::terms() {
-  return highest_mark(file_.parent_path(), at_home_).value_or(Level()).terms;
+  return highest_mark(file_.parent_path(), noted_).value_or(Level()).terms;
 }
 
 void FileHighWaterMark::raise_to(uint64_t index, Terms terms) {

@@ -23,14 +23,14 @@ class FileHighWaterMark : public HighWaterMark {
   // The file that stands in for this one, and the reverse.
   static std::string twin_of(const std::string& name);
 
-  // A directory that goes back, or is copied, takes its mark along. So the user's home has a note
-  // of it, under a name that the folder keeps for as long as its timeline lasts. These three do
-  // without whatever they cannot read or write, since on many clusters jobs have no home.
+  // A directory that goes back, or is copied, takes its mark along. So there is a note of it
+  // elsewhere (notes.h), under a name that the folder keeps for as long as its timeline lasts.
+  // These three do without whatever they cannot read or write.
   static void give_a_name(const StudyDirectory& directory);
   // `published` is any entry that is known to be so.
-  static void copy_to_home(const StudyDirectory& directory, uint64_t published);
+  static void copy_to_notes(const StudyDirectory& directory, uint64_t published);
   // From now on, this reads as no lower than that note does now. Call it before any other use.
-  FileHighWaterMark& heed_home();
+  FileHighWaterMark& heed_notes();
 
   std::optional<uint64_t> read() override;
   Terms terms() override;
@@ -41,7 +41,7 @@ class FileHighWaterMark : public HighWaterMark {
  private:
   StudyDirectory directory_;
   std::filesystem::path file_;
-  std::optional<std::string> at_home_;
+  std::vector<std::string> noted_;
   bool has_raised_ = false;  // so `created` has been removed
   std::mutex raising_;
 };

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "platform/os/files.h"
+#include "study/directory/notes.h"
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "study/directory/whereabouts.h"
 
 namespace quorra::study {
 namespace {

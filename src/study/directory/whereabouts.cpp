@@ -6,23 +6,22 @@
 #include <iomanip>
 #include <sstream>
 
-#include "platform/base/bytes.h"
 #include "platform/os/files.h"
 #include "platform/os/process_id.h"
+#include "study/directory/notes.h"
 
 namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
 
-fs::path real(const fs::path& path) {
-  std::error_code ignored;  // whoever uses the path reports that
-  return (fs::weakly_canonical(fs::absolute(path), ignored) / "").parent_path();
-}
+constexpr char kReachedNote[] = "reached";
+constexpr char kSomeRuns[] = "some runs\n";
+constexpr char kEveryRun[] = "every run\n";
 
 // Machines may share a home, and each have its own disk at that path.
 fs::path note_for(const fs::path& study_path) {
-  return note_at_home(host_name(), real(study_path).native());
+  return note_at_home(host_name(), real_path(study_path).native());
 }
 
 bool is_a_mount_point(const fs::path& folder) {
@@ -33,22 +32,14 @@ bool is_a_mount_point(const fs::path& folder) {
 
 }  // namespace
 
-fs::path note_at_home(std::string_view name, std::string_view subject) {
-  const char* const state = std::getenv("XDG_STATE_HOME");
-  const char* const home = std::getenv("HOME");
-  const fs::path folder = state && *state ? state : fs::path(home ? home : "") / ".local/state";
-  if (!folder.is_absolute()) return {};
-  return folder / "quorra" / fmt::format("{}-{:016x}", name, checksum(bytes_of(subject)));
-}
-
 void note_whereabouts(const fs::path& study_path, const std::set<std::string>& other_hosts) try {
   const fs::path note = note_for(study_path);
   if (note.empty()) return;
-  fs::path disk = real(study_path);
+  fs::path disk = real_path(study_path);
   while (disk.has_relative_path() && !is_a_mount_point(disk)) disk = disk.parent_path();
   if (!disk.has_relative_path() && other_hosts.empty()) return remove_file(note);
   std::ostringstream text;
-  text << real(study_path) << ' ' << disk << ' '
+  text << real_path(study_path) << ' ' << disk << ' '
        << std::quoted(fmt::format("{}", fmt::join(other_hosts, ", "))) << '\n';
   if (try_read_file(note) != text.str()) replace_file(note, text.str(), 0600);
 } catch (const FileError& error) {
@@ -74,6 +65,29 @@ void check_no_study_is_missing(const fs::path& study_path) {
   if (!other_hosts.empty()) {
     refuse("may still be running on " + other_hosts,
            "Bring this host back with `quorra boot --invitation FILE`.");
+  }
+}
+
+void note_reached(const fs::path& study_path, Reached reached) {
+  const Notes notes(study_path);
+  const std::string subject = real_path(study_path);
+  if (reached == Reached::kNoRun) return notes.remove(kReachedNote, subject);
+  notes.write(kReachedNote, subject, reached == Reached::kEveryRun ? kEveryRun : kSomeRuns);
+}
+
+void check_no_runs_are_missing(const fs::path& study_path, const fs::path& study_file,
+                               bool makes_its_runs) {
+  const Notes notes(study_path, study_file);
+  for (const fs::path& note : notes.files(kReachedNote, real_path(study_path).native())) {
+    const std::optional<std::string> reached = try_read_file(note);
+    if (!reached || (makes_its_runs && reached == kEveryRun)) continue;
+    throw UserError(fmt::format(
+        "the study that was in {} is gone, and a new one would answer in its place, without any "
+        "runs that it had counted.\n  Nothing was started. If it was moved or lost, put it back or "
+        "restore a backup. To begin a new study, add --allow-new to `quorra run` or `quorra up`, "
+        "or "
+        "first delete {}",
+        study_path.string(), note.string()));
   }
 }
 

@@ -1,5 +1,5 @@
-// A note in the user's home of what a vacant path cannot tell: that its study is on a disk which is
-// not mounted, or goes on running on other hosts. Most studies need none. See journal/guesses.md.
+// Notes of what a vacant path cannot tell: that its study is on a disk which is not mounted, goes
+// on running on other hosts, or had counted runs. See journal/guesses.md.
 #pragma once
 
 #include <filesystem>
@@ -8,9 +8,6 @@
 
 namespace quorra::study {
 
-// Where a note about `subject` is kept. Empty if the user has no home.
-std::filesystem::path note_at_home(std::string_view name, std::string_view subject);
-
 // `other_hosts` may be serving the study from directories of their own. It only warns if the note
 // cannot be written.
 void note_whereabouts(const std::filesystem::path& study_path,
@@ -18,5 +15,15 @@ void note_whereabouts(const std::filesystem::path& study_path,
 
 // For a path that holds no study. Throws UserError if this machine's last one there still exists.
 void check_no_study_is_missing(const std::filesystem::path& study_path);
+
+// How far a study had got. One that is running is taken to have counted some of its runs.
+enum class Reached : uint8_t { kNoRun, kSomeRuns, kEveryRun };
+void note_reached(const std::filesystem::path& study_path, Reached reached);
+
+// Likewise for a vacant path, which a command is to start from `study_file`. Throws UserError if
+// the last study there had counted runs, unless it had ended and the command `makes_its_runs`
+// again.
+void check_no_runs_are_missing(const std::filesystem::path& study_path,
+                               const std::filesystem::path& study_file, bool makes_its_runs);
 
 }  // namespace quorra::study

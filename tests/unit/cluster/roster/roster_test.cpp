@@ -178,6 +178,33 @@ TEST_F(RosterTest, OnlyStoppedHostsWhoseDataIsInReachLoseTheirRanks) {
   EXPECT_THAT(wanted_hosts(Role::kRank), UnorderedElementsAre("new", "answering", "own-disk"));
 }
 
+TEST_F(RosterTest, AHostWithNoServerStaysWhenTheStudyMovesUnlessItWasLent) {
+  add_host({"old"});
+  for (const char* host : {"gateway", "job", "new"}) configure_host(roster_, {host});
+  lend(roster_, "job");
+  adopt_abandoned_nodes(roster_, {{"new"}}, {});
+  EXPECT_THAT(wanted_hosts(Role::kSupervisor), UnorderedElementsAre("gateway", "new"));
+}
+
+TEST_F(RosterTest, ADraftIsStoredThoughWhatItHeardFromOthersCannotBe) {
+  Roster draft(roster_.directory(), Roster::Changes::kInMemory);
+  draft.map().hear({{"a.given", 1, "an edit"}});
+  configure_host(draft, {"here"});
+  const auto in_the_way = roster_.directory().path() / study::Entry::kRoster / "a.given";
+  std::filesystem::create_directories(in_the_way / "folder");
+  roster_.store(draft);
+  std::filesystem::remove_all(in_the_way);
+  EXPECT_TRUE(Roster(roster_.directory()).spec(supervisor_name("here")));
+}
+
+TEST_F(RosterTest, OnlyHostsWithVotesMakeAMajority) {
+  for (const char* host : {"a", "b", "c"}) add_host({host});
+  configure_host(roster_, {"solvers"});
+  EXPECT_THAT(roster_.hosts_of_voters(), ElementsAre("a", "b", "c"));
+  roster_.set_voters({"rank-a-0", "rank-c-0"});
+  EXPECT_THAT(roster_.hosts_of_voters(), ElementsAre("a", "c"));
+}
+
 TEST_F(RosterTest, ListedHostsGetAnEvenShareOfEachRole) {
   for (int i = 0; i < 3; ++i) add_host({"a"});
   spread_nodes(roster_, {{"a"}, {"b"}, {"c"}}, {}, {}, [](auto&) { return true; });
@@ -257,6 +284,20 @@ TEST(ReplicatedMap, AnItemWithNoSoundCopyIsNotPassedOnAndComesBackFromAnotherHos
   EXPECT_TRUE(map.items().empty());
   map.merge({item});
   EXPECT_EQ(map_in(scratch.path).items().at("key").text, item.text);
+}
+
+TEST(ReplicatedMap, AnItemThatCannotBeWrittenHoldsUpNoOtherAndIsWrittenLater) {
+  const ScratchDirectory scratch;
+  const auto open = [&] { return ReplicatedMap(scratch.path / "map", scratch.path / "spares"); };
+  ReplicatedMap map = open();
+  std::filesystem::create_directories(scratch.path / "map" / "first" / "in the way");
+  map.hear({{"first", 1, "joins"}, {"second", 1, "stops"}});
+  EXPECT_THROW(map.merge({{"first", 2, "is changed here"}}), FileError);
+  EXPECT_EQ(map.list().size(), 2);
+  std::filesystem::remove_all(scratch.path / "map" / "first");
+  EXPECT_EQ(open().version_of("second"), 1);
+  map.hear({});
+  EXPECT_EQ(open().version_of("first"), 1);
 }
 
 TEST(ReplicatedMap, CopiesAgreeWhateverTheOrderOfMerging) {

@@ -40,7 +40,7 @@ class Relayed : public testing::Test {
   Relay& add_relay(const std::string& host = "127.0.0.1", size_t most_links = 100) {
     HostPort address{host};
     Relay& relay = relays.emplace_back(loop, credentials, BoundPort{bind_socket(address)},
-                                       Relay::Options{most_links});
+                                       Relay::Options{most_links, host});
     relay.serve({{leader.address()}, {rank.address()}});
     addresses.push_back(address.text());
     return relay;
@@ -146,6 +146,16 @@ TEST_F(Relayed, ARelayThatIsSilentIsPassedOverAtTheNextCall) {
   run_for(loop, 1100ms);
   EXPECT_EQ(waiting.link->wait(), Link::Wait::kNone);  // so its owner calls again
   EXPECT_EQ(call(rank.address()).closed, "");
+}
+
+TEST_F(Relayed, ARelayThatDoesNotReachAServerIsPassedOverForThatServerAlone) {
+  const Relay& further = add_relay("127.0.0.2");
+  add_relay().serve({.coordinators = {leader.address()}});
+  EXPECT_NE(call(rank.address()).closed, "");
+  EXPECT_EQ(call(rank.address()).closed, "");
+  EXPECT_EQ(call(rank.address()).closed, "");
+  EXPECT_EQ(call(leader.address()).closed, "");
+  EXPECT_EQ(further.links(), 2);
 }
 
 TEST_F(Relayed, AScoutIsServedOnlyWhenTheServerHasTakenItsCall) {
