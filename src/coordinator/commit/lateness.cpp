@@ -179,9 +179,10 @@ void Lateness::let_time_pass(Account& account, Duration elapsed) {
   });
   for (auto& [name, debt] : account.debts) {
     debt.waited += scaled(elapsed, std::exchange(debt.rate, 0));
-    // The study's first runs have no earlier ones to be judged by.
-    debt.late =
-        debt.late || debt.waited >= std::max(patience_, scaled(account.crowded, 2 * depth_ - 1));
+    // The study's first runs have no earlier ones to be judged by. Later, the proposal's runs have
+    // waited the longest, and doubling that too would hold up those that have been handed off.
+    const double factor = recent_crowds_.size() < kRunsRemembered ? 2 * depth_ - 1 : depth_;
+    debt.late = debt.late || debt.waited >= std::max(patience_, scaled(account.crowded, factor));
   }
 }
 
