@@ -55,7 +55,7 @@ double cost_of(const Design& design, ByteView record) {
   const std::vector<ByteView> pieces(design.records_per_append, record);
   for (const Log& log : logs) {
     if (!design.recycles) break;
-    log.file->append(std::vector(kEpochs, record));
+    log.file->append(log.file->size(), std::vector(kEpochs, record));
     log.file->sync();
     fcntl(log.number, F_SETFL, O_DIRECT);
   }
@@ -67,7 +67,7 @@ double cost_of(const Design& design, ByteView record) {
     for (size_t i = 0; i < appends; ++i) {
       pool.submit([&, &log = logs[i % logs.size()]] {
         design.recycles ? log.file->overwrite(epoch * record.size(), record)
-                        : log.file->append(pieces);
+                        : log.file->append(log.file->size(), pieces);
         log.file->sync();
         synced.count_down();
       });

@@ -39,10 +39,10 @@ class CachedFile final : public File {
     }
   }
 
-  void append(std::span<const ByteView> pieces) override {
+  void append(uint64_t end, std::span<const ByteView> pieces) override {
     std::vector<ByteView> rest(pieces.rbegin(), pieces.rend());
     std::erase_if(rest, [](ByteView piece) { return piece.empty(); });
-    for (uint64_t end = size(); !rest.empty();) {
+    while (!rest.empty()) {
       const size_t count = write_some(rest, end, kStretch - end % kStretch);
       end += count;
       if (count > 0 && end % kStretch == 0) write_back(end);

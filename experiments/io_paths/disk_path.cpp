@@ -23,7 +23,7 @@ double log_cost(MakeFile make, ByteView record) {
   const size_t appends = std::min<size_t>(200, 200'000'000 / record.size());
   const double start = thread_nanoseconds();
   for (const auto file = temporary(make); file->size() < appends * record.size(); file->sync()) {
-    file->append({&record, 1});
+    file->append(file->size(), {&record, 1});
   }
   return (thread_nanoseconds() - start) / (appends * record.size());
 }
@@ -34,7 +34,7 @@ void checkpoint(MakeFile make, ByteView state, size_t section) {
   std::jthread log([&](std::stop_token stop) {
     for (const auto file = temporary(make); !stop.stop_requested();) {
       const Time start = Time::clock::now();
-      file->append(std::array{state.first(500)});
+      file->append(file->size(), std::array{state.first(500)});
       file->sync();
       slowest = std::max(slowest, Time::clock::now() - start);
     }
@@ -43,7 +43,7 @@ void checkpoint(MakeFile make, ByteView state, size_t section) {
   const double start = thread_nanoseconds();
   {
     const auto file = temporary(make);
-    file->append(std::array{state.first(777), state});
+    file->append(file->size(), std::array{state.first(777), state});
     file->sync();
     for (size_t at = 0; at + section <= state.size(); at += section) {
       file->read(777 + at, room.writable());

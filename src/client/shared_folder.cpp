@@ -25,9 +25,15 @@ class SharedFolder final : public Disk {
     return make_os_file(descriptor_of(name, O_RDONLY), folder_ / name);
   }
   std::shared_ptr<File> create(const std::string& name) override {
-    if (!make_folder(folder_)) throw_disk_error("create", folder_, errno);
     remove(name);
-    return make_os_file(descriptor_of(name, O_RDWR | O_CREAT | O_EXCL), folder_ / name);
+    if (std::shared_ptr<File> file = create_new(name)) return file;
+    throw_disk_error("open", folder_ / name, EEXIST);
+  }
+  std::shared_ptr<File> create_new(const std::string& name) override {
+    if (!make_folder(folder_)) throw_disk_error("create", folder_, errno);
+    Descriptor file(open_file((folder_ / name).c_str(), O_RDWR | O_CREAT | O_EXCL, 0600));
+    if (!file && errno != EEXIST) throw_disk_error("open", folder_ / name, errno);
+    return file ? make_os_file(std::move(file), folder_ / name) : nullptr;
   }
   void rename(const std::string& from, const std::string& to) override {
     if (::rename(reach(folder_ / from).c_str(), reach(folder_ / to).c_str()) != 0)

@@ -1,6 +1,7 @@
 #include "coordinator/copies.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace quorra::coordinator {
 
@@ -43,6 +44,10 @@ bool Copies::rebuildable(ShardId shard) const {
   std::optional<Epoch> furthest;
   for (const auto& [name, rank] : ranks_) furthest = std::max(furthest, stored(rank, shard));
   return furthest && ranks_.has_keepers_after(ledger_, *furthest, shard);
+}
+
+bool Copies::are_rebuildable(uint32_t replicas) const {
+  return std::ranges::all_of(troubled(replicas), std::bind_front(&Copies::rebuildable, this));
 }
 
 bool Copies::is_ahead_of_a_holder(const RankView& rank, ShardId shard) const {

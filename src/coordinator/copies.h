@@ -42,6 +42,7 @@ class Copies {
   bool sufficient(const RankView& rank, ShardId shard) const;
   // Whether any rank's copy is sufficient.
   bool rebuildable(ShardId shard) const;
+  bool are_rebuildable(uint32_t replicas) const;
   // Whether the rank's copy has an epoch that one of the shard's holders lacks, or may lack.
   bool is_ahead_of_a_holder(const RankView& rank, ShardId shard) const;
   // No holder has yet to read files that it found after a stop, and which may have decayed. Such a

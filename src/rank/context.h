@@ -35,6 +35,10 @@ struct RankContext {
   SharedLog log{*this};
   Time checkpoints_resume_at;  // after a write that was refused
   Time busy_at = loop.now();   // Upkeep sets it
+  // The published epoch when this process had caught up. No later one counts on what an earlier
+  // process had reported.
+  std::optional<Epoch> caught_up_at;
+  bool inheritance_replicated = false;  // the leader has said that every holder has that epoch
   // Residence sets these three. The shards are those that should be loaded and may not; ascending.
   study::MemoryBudget memory;
   std::vector<ShardId> without_memory;

@@ -75,7 +75,7 @@ void DiskSpace::write_trial(uint64_t bytes) try {
   const std::shared_ptr<File> file = volume_.disk.create(kTrialFile);
   for (uint64_t first = 0; first < bytes; first += kFilledAtOnce) {
     const Bytes noise = filler(first, std::min(first + kFilledAtOnce, bytes));
-    file->append({{noise}});
+    file->append(first, {{noise}});
   }
   file->sync();
 } catch (const DiskFull&) {

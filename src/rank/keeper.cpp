@@ -28,8 +28,9 @@ constexpr Duration kRestAfterSweep = 20ms;
 Keeper::Keeper(RankContext& context, protocol::InboundChannels& inbound)
     : context_(context), inbound_(inbound) {
   FoundHandoffs found = recover_handoffs(context.volume, context.config.unindexed_bytes);
-  for (const auto& [id, extent] : found.sound) add(id, extent);
-  for (const std::string& file : found.unreadable_files) unreadable_[file];
+  std::set<std::string> names = found.unreadable_files;
+  for (const auto& [name, bytes] : found.read_files) names.insert(name);
+  take(found, names);
   unread_ = std::move(found.unread_files);
   for (const UnreadFile& file : unread_) file_bytes_ += file.bytes;
 }
@@ -103,13 +104,12 @@ void Keeper::write(const Runs& runs) {
   };
   context_.run(Lane::kCommitDisk, work, [this, written, runs](bool sound) {
     for (const auto& [id, run] : runs) arrivals_.erase(id);
-    bool is_used = false;  // the same handoffs may have been found in an older file meanwhile
     for (const auto& [id, extent] : *written) {
       QUORRA_CHECK(sound);
-      is_used |= add(id, extent);
+      // The same handoffs may have been found in an older file meanwhile.
+      kept_.contains(id) ? void(unused_.insert(extent.file)) : add(id, extent);
       context_.stats.values_kept += context_.config.layout.run_values({id.shard, id.shard + 1});
     }
-    if (!written->empty() && !is_used) remove({written->begin()->second.file});
   });
 }
 
@@ -137,24 +137,40 @@ void Keeper::note_damage(wire::HandoffId id, const std::string& file) {
   if (found == kept_.end() || found->second.file != file) return;
   spdlog::warn("a handoff of shard {} is damaged here", id.shard);
   ++context_.volume.damage_found;
+  UnreadableFile& damaged = unreadable_[file];
+  damaged.handoffs.push_back(id);
+  damaged.least_bytes = std::max(damaged.least_bytes, found->second.offset + found->second.bytes);
+  damaged.last_epoch.reset();
   drop(found);
-  const auto [entry, is_new] = unreadable_.try_emplace(file);
-  auto& [last_epoch, handoffs] = entry->second;
-  last_epoch.reset();
-  if (is_new || !handoffs.empty()) handoffs.push_back(id);
 }
 
-void Keeper::remove(std::set<std::string> names) {
+void Keeper::take(const FoundHandoffs& found, const std::set<std::string>& names) {
+  for (const auto& [id, extent] : found.sound) add(id, extent);
+  for (const std::string& name : names) {
+    const auto read = found.read_files.find(name);
+    if (read == found.read_files.end() || !context_.volume.inherited.is_all(name, read->second))
+      read_again(name);
+    unused_.insert(name);
+  }
+}
+
+// Whoever drops the last handoff of a file, or gives up reading it, lists it again.
+void Keeper::remove_unused() {
+  if (context_.volume.inherited.is_released()) unused_.merge(std::exchange(protected_, {}));
+  std::set<std::string> names = std::exchange(unused_, {});
+  if (names.empty()) return;
+  for (const auto& [id, extent] : kept_) names.erase(extent.file);
+  for (const auto& [name, file] : unreadable_) names.erase(name);
+  std::erase_if(names, [this](const std::string& name) {
+    if (context_.volume.inherited.protects(name)) protected_.insert(name);
+    return protected_.contains(name);
+  });
+  if (names.empty()) return;
   const auto work = [&volume = context_.volume, names = std::move(names)] {
     for (const std::string& name : names) volume.discard(name);
     volume.disk.sync_names();
   };
   context_.run(Lane::kBackground, work, nullptr);
-}
-
-void Keeper::remove_if_unused(const std::string& file) {
-  const auto is_there = [&](const auto& handoff) { return handoff.second.file == file; };
-  if (!unreadable_.contains(file) && std::ranges::none_of(kept_, is_there)) remove({file});
 }
 
 // The newest come first, since a primary that is only a little late needs only those.
@@ -177,46 +193,44 @@ void Keeper::read_unread() {
     if (!sound) return;
     unread_.resize(unread_.size() - names.size());
     file_bytes_ -= bytes;
-    std::set<std::string> unused = names;
-    for (const auto& [id, extent] : found->sound) {
-      if (add(id, extent)) unused.erase(extent.file);
-    }
-    for (const std::string& name : found->unreadable_files) unreadable_[name], unused.erase(name);
-    if (!unused.empty()) remove(std::move(unused));
+    take(*found, names);
     read_unread();
   });
 }
 
 // The failure may pass, and may have struck the other keepers too. So a file is given up only when
 // it would be if it could be read, or every epoch that could have counted on it has all its copies.
-bool Keeper::is_needless(UnreadableFile& file, bool caught_up) const {
-  if (!caught_up) return false;
-  const protocol::LedgerState& ledger = context_.appended();
-  const Epoch replicated = context_.directive.replicated;
-  if (!file.last_epoch) file.last_epoch = ledger.epoch() + Volume::kMostEpochsAhead;
-  if (*file.last_epoch <= replicated) return true;
-  if (!file.handoffs.empty())
-    return std::ranges::all_of(file.handoffs, [this](auto id) { return spent(id, true); });
-  return context_.study_is_at_rest();
+bool Keeper::is_needless(UnreadableFile& file) const {
+  if (!context_.caught_up_at || (file.may_hold_others && !context_.inheritance_replicated))
+    return false;
+  if (!file.last_epoch) file.last_epoch = context_.appended().epoch() + Volume::kMostEpochsAhead;
+  return *file.last_epoch <= context_.directive.replicated ||
+         std::ranges::all_of(file.handoffs, [this](auto id) { return spent(id, true); });
 }
 
-void Keeper::retry_unreadable(bool caught_up) {
+void Keeper::retry_unreadable() {
   if (unreadable_.empty() || context_.loop.now() < retry_at_) return;
   retry_at_ = Time::max();
-  std::map<std::string, bool> needless;
-  for (auto& [name, file] : unreadable_) needless[name] = is_needless(file, caught_up);
+  std::vector<std::string> names;
+  for (const auto& [name, file] : unreadable_) names.push_back(name);
   const auto found = std::make_shared<FoundHandoffs>();
   context_.run(
       Lane::kBackground,
-      [&volume = context_.volume, needless, found] {
-        for (const auto& [name, may_go] : needless) find_handoffs(volume, name, *found);
+      [&volume = context_.volume, names, found] {
+        for (const std::string& name : names) find_handoffs(volume, name, *found);
       },
-      [this, found, needless](bool) {
+      [this, found, names](bool) {
         retry_at_ = context_.loop.now() + kBetweenScrubs;
         for (const auto& [id, extent] : found->sound) add(id, extent);
-        for (const auto& [name, may_go] : needless) {
-          if (may_go || !found->unreadable_files.contains(name)) unreadable_.erase(name);
-          remove_if_unused(name);
+        for (const std::string& name : names) {
+          UnreadableFile& file = unreadable_.at(name);
+          const auto read = found->read_files.find(name);
+          const bool is_read = read != found->read_files.end() &&
+                               read->second >= file.least_bytes &&
+                               context_.volume.inherited.is_all(name, read->second);
+          if (!is_read && !is_needless(file)) continue;
+          unreadable_.erase(name);
+          unused_.insert(name);
         }
       });
 }
@@ -232,11 +246,10 @@ bool Keeper::spent(wire::HandoffId id, bool caught_up) const {
          attempt->epoch <= context_.progress_of(id.shard).replicated;
 }
 
-bool Keeper::add(wire::HandoffId id, const HandoffExtent& extent) {
-  if (!kept_.try_emplace(id, extent).second) return false;
+void Keeper::add(wire::HandoffId id, const HandoffExtent& extent) {
+  if (!kept_.try_emplace(id, extent).second) return;
   file_bytes_ += extent.bytes;
   changes_.insert(id);
-  return true;
 }
 
 HandoffExtents::iterator Keeper::drop(HandoffExtents::iterator handoff) {
@@ -259,8 +272,7 @@ void Keeper::delete_spent(bool caught_up) {
   }
   for (auto it = kept_.begin(); it != kept_.end();)
     it = names.contains(it->second.file) ? drop(it) : std::next(it);
-  std::erase_if(names, [this](const std::string& name) { return unreadable_.contains(name); });
-  if (!names.empty()) remove(std::move(names));
+  unused_.merge(names);
 }
 
 bool Keeper::wanted(wire::HandoffId id) const {
@@ -328,6 +340,7 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
 
 void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
   delete_spent(caught_up);
+  remove_unused();
   for (const auto& [id, arrival] : arrivals_) {
     if (!arrival.writing && arrival.run->whole()) write_arrived(id.token);  // if a sender has left
   }
@@ -348,7 +361,7 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
       !has_disk_for(largest_asked_) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
   context_.stats.handoff_bytes = file_bytes_ + arriving_bytes_;
   unread_.empty() ? scrub_next() : read_unread();
-  retry_unreadable(caught_up);
+  retry_unreadable();
 }
 
 // Nothing is copied again. A damaged handoff is only no longer counted, and its shard's catching up

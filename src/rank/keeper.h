@@ -31,6 +31,8 @@ class Keeper {
   // `caught_up`: the published ledger has this process's Register. `room_for_copies` is left free.
   void reconcile(bool caught_up, uint64_t room_for_copies);
   void heartbeat();
+  // An earlier process's file, which has only now been seen, or has grown.
+  void read_again(const std::string& file) { unreadable_[file].may_hold_others = true; }
 
   // Lists the handoffs that have come or gone since the last call, or else all that it keeps.
   void report(wire::Report& report, bool only_changes);
@@ -41,7 +43,10 @@ class Keeper {
   bool busy() const { return !arrivals_.empty(); }
   // Whether some files have not been read yet, or cannot be now, and may still be needed.
   bool has_unread() const { return !unread_.empty() || !unreadable_.empty(); }
-  bool empty() const { return kept_.empty() && arrivals_.empty() && !has_unread(); }
+  bool empty() const {
+    return kept_.empty() && arrivals_.empty() && unused_.empty() && protected_.empty() &&
+           !has_unread();
+  }
 
  private:
   struct Sender {
@@ -58,8 +63,10 @@ class Keeper {
   };
 
   struct UnreadableFile {
-    std::optional<Epoch> last_epoch;        // that may have been committed on its word
-    std::vector<wire::HandoffId> handoffs;  // none, if it has never been read to its end
+    std::vector<wire::HandoffId> handoffs;  // that this process had reported
+    uint64_t least_bytes = 0;               // where the last of those ends
+    std::optional<Epoch> last_epoch;        // that may have been committed on that word
+    bool may_hold_others = false;           // which only an earlier process had reported
   };
 
   using Runs = std::map<wire::HandoffId, std::shared_ptr<StagedRun>>;
@@ -69,7 +76,7 @@ class Keeper {
   bool wanted(wire::HandoffId id) const;
   bool has_disk_for(uint64_t bytes) const;
   // Only these change `kept_`.
-  bool add(wire::HandoffId id, const HandoffExtent& extent);  // false if it has that one already
+  void add(wire::HandoffId id, const HandoffExtent& extent);  // unless it has that one already
   HandoffExtents::iterator drop(HandoffExtents::iterator handoff);
   void delete_spent(bool caught_up);
   void drop_unwanted_arrivals();
@@ -80,12 +87,13 @@ class Keeper {
   // Passes on nothing, and forgets the handoff, if it is damaged.
   void read(wire::HandoffId id, std::function<void(const Buffer&)> done);
   void note_damage(wire::HandoffId id, const std::string& file);
-  void remove(std::set<std::string> names);
-  void remove_if_unused(const std::string& file);
+  // Keeps the sound ones, and sets aside each of these files that was not read to its end.
+  void take(const FoundHandoffs& found, const std::set<std::string>& names);
+  void remove_unused();
   void read_unread();
   void scrub_next();
-  bool is_needless(UnreadableFile& file, bool caught_up) const;
-  void retry_unreadable(bool caught_up);
+  bool is_needless(UnreadableFile& file) const;
+  void retry_unreadable();
 
   RankContext& context_;
   protocol::InboundChannels& inbound_;
@@ -97,6 +105,8 @@ class Keeper {
   std::vector<UnreadFile> unread_;  // by this process; their bytes count in file_bytes_
   bool reading_unread_ = false;
   std::map<std::string, UnreadableFile> unreadable_;
+  std::set<std::string> unused_;     // files that may have nothing left to keep
+  std::set<std::string> protected_;  // those that have not, as far as has been seen
   Time retry_at_;
   std::map<protocol::ChannelId, Sender> senders_;
   std::map<wire::HandoffId, Arrival> arrivals_;

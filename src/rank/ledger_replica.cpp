@@ -32,7 +32,8 @@ protocol::Ledger& emptied_ledger(RankContext& context) {
 LedgerReplica::LedgerReplica(RankContext& context)
     : context_(context),
       file_(context.volume.disk, context.config.study_id, context.name(), emptied_ledger(context),
-            context.config.ledger_room, std::bind_front(&DiskSpace::take_spare, &context.space)),
+            context.config.ledger_room, std::bind_front(&DiskSpace::take_spare, &context.space),
+            context.loop.random()),
       promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
       synced_promise_(promised_),
       early_promises_(file_.recovered_promises()),
@@ -84,6 +85,9 @@ void LedgerReplica::receive(const protocol::Excerpt& excerpt) {
   if (leaders.merge(excerpt) && leaders.supersedes(context_.ledger.history())) {
     context_.fail("its ledger is from when the study had one host. It will fetch the present one");
     const auto forget = [&disk = context_.volume.disk] {
+      for (const std::string& name : disk.list()) {
+        if (LedgerFile::is_set_aside(name)) disk.remove(name);
+      }
       disk.remove(LedgerFile::kName);
       disk.sync_names();
     };
@@ -107,7 +111,8 @@ void LedgerReplica::check_disk() {
   if (std::exchange(busy_, true)) return;
   context_.run(
       Lane::kCommitDisk,
-      [this, scrub = ++checks_ % kChecksPerScrub == 0 || !is_reread()] {
+      [this, scrub = ++checks_ % kChecksPerScrub == 0 || !is_reread(), sure = remembers_] {
+        if (sure && (scrub || file_.may_need_set_aside())) file_.remove_set_aside();
         file_.check_present();
         file_.keep_room();
         if (scrub) file_.scrub();

@@ -30,6 +30,7 @@ add_test(NAME sim.weighted_moments COMMAND quorra-sim --keep-values --moments --
 add_test(NAME sim.binned COMMAND quorra-sim --binned --count 200)
 add_test(NAME sim.binned_beside_kept COMMAND quorra-sim --binned --keep-values --seed 201 --count 100)
 add_test(NAME sim.binned_moments COMMAND quorra-sim --binned --moments --seed 301 --count 50)
+add_test(NAME sim.lies COMMAND quorra-sim --lies --seed 401 --count 200)
 add_test(NAME sim.footprints COMMAND quorra-sim --footprints --seed 351 --count 50)
 add_test(NAME sim.records_beside_a_bad_block COMMAND quorra-sim --seed 3121)
 add_test(NAME sim.equal_changes_in_other_bins COMMAND quorra-sim --seed 14588)

@@ -122,7 +122,7 @@ void RankMachine::stop(const std::string& failure) {
 }
 
 bool RankMachine::keeps_handoffs() const {
-  return std::ranges::any_of(disk_.list(),
+  return std::ranges::any_of(disk_.names(),
                              [](const std::string& name) { return name.starts_with("handoff-"); });
 }
 

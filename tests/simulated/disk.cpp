@@ -12,17 +12,15 @@ class SimulatedDisk::Handle final : public File {
   Handle(SimulatedDisk& disk, std::shared_ptr<Inode> inode, std::string name)
       : disk_(disk), inode_(std::move(inode)), name_(std::move(name)) {}
 
-  uint64_t size() const override {
-    if (disk_.broken_.contains(inode_)) throw DiskFault("input/output error");
-    return inode_->data.size();
-  }
+  uint64_t size() const override { return std::min(true_size(), disk_.shown_size(*inode_, name_)); }
 
   // Damage does not change it.
   uint64_t version() const override { return inode_->number << 32 | size(); }
 
   void read(uint64_t offset, MutableBytes out) const override {
     if (disk_.broken_.contains(inode_)) throw Unreadable("input/output error");
-    if (offset > size() || out.size() > size() - offset) throw CorruptData("a file ends too soon");
+    if (offset > true_size() || out.size() > true_size() - offset)
+      throw CorruptData("a file ends too soon");
     const auto [first, end] = disk_.unreadable_part(*inode_);
     if (offset < end && (first < offset + out.size() || end == SIZE_MAX))
       throw Unreadable("input/output error");
@@ -35,9 +33,14 @@ class SimulatedDisk::Handle final : public File {
     if (fault == Misreading::kWrongByte && !out.empty()) out.back() ^= std::byte{1};
   }
 
-  void append(std::span<const ByteView> pieces) override {
+  void append(uint64_t offset, std::span<const ByteView> pieces) override {
     Bytes joined;
     for (const ByteView piece : pieces) joined.insert(joined.end(), piece.begin(), piece.end());
+    if (offset > inode_->data.size()) inode_->data.resize(offset);
+    if (const auto within = std::min(std::ssize(joined), ptrdiff_t(inode_->data.size() - offset))) {
+      overwrite(offset, ByteView(joined).first(within));
+      joined.erase(joined.begin(), joined.begin() + within);
+    }
     const auto end = joined.begin() + std::min<uint64_t>(joined.size(), room());
     const auto middle = joined.begin() + (end - joined.begin()) / 2;
     inode_->data.insert(inode_->data.end(), joined.begin(), middle);
@@ -49,11 +52,11 @@ class SimulatedDisk::Handle final : public File {
   void reserve(uint64_t bytes) override {
     if (!disk_.can_reserve) return;
     if (bytes > room()) refuse();
-    inode_->reserved = std::max(inode_->reserved, size() + bytes);
+    inode_->reserved = std::max(inode_->reserved, true_size() + bytes);
   }
 
   void overwrite(uint64_t offset, ByteView bytes) override {
-    QUORRA_CHECK(offset + bytes.size() <= size());
+    QUORRA_CHECK(offset + bytes.size() <= true_size());
     if (offset < inode_->synced) {
       if (disk_.copies_on_write && bytes.size() > disk_.room()) refuse();
       const auto first = inode_->data.begin() + offset;
@@ -68,11 +71,12 @@ class SimulatedDisk::Handle final : public File {
   void sync() override {
     disk_.count_change();
     const Undo changes = std::exchange(inode_->unsynced_changes, {});
-    refused_ |= disk_.full_at_sync && (inode_->synced < size() || !changes.empty());
+    refused_ |= disk_.full_at_sync && (inode_->synced < true_size() || !changes.empty());
     failed_ |= disk_.failing_syncs || refused_;
-    if (failed_) inode_->never_stored.emplace_back(inode_->synced, size());
+    if (failed_) inode_->never_stored.emplace_back(inode_->synced, true_size());
     if (failed_) std::ranges::copy(changes, std::back_inserter(inode_->lost_changes));
-    inode_->synced = size();
+    if (inode_->synced != true_size()) inode_->synced_sizes.push_back(true_size());
+    inode_->synced = true_size();
     if (refused_) refuse();
     if (failed_) throw DiskFault("input/output error");
   }
@@ -86,8 +90,13 @@ class SimulatedDisk::Handle final : public File {
   }
 
   uint64_t room() const {
-    const uint64_t own = inode_->reserved - std::min(inode_->reserved, size());
+    const uint64_t own = inode_->reserved - std::min(inode_->reserved, true_size());
     return own + std::min(disk_.room(), UINT64_MAX - own);
+  }
+
+  uint64_t true_size() const {
+    if (disk_.broken_.contains(inode_)) throw DiskFault("input/output error");
+    return inode_->data.size();
   }
 
   SimulatedDisk& disk_;
@@ -255,7 +264,37 @@ SimulatedDisk::State SimulatedDisk::copy_of_state() const {
   return copy;
 }
 
+SimulatedDisk::Lie::Kind SimulatedDisk::lie_about(const std::string& name) const {
+  if (lie.kind == Lie::kNone || !name.starts_with(lie.prefix)) return Lie::kNone;
+  const bool hides = lie.kind == Lie::kUnlisted || lie.kind == Lie::kHidden;
+  if (hides && lie.seed != 0 && checksum(bytes_of(name), lie.seed) % 2 == 0) return Lie::kNone;
+  return lie.share == 1 || world_.chance(lie.share) ? lie.kind : Lie::kNone;
+}
+
+uint64_t SimulatedDisk::shown_size(const Inode& inode, const std::string& name) const {
+  const std::vector<size_t>& sizes = inode.synced_sizes;
+  switch (lie_about(name)) {
+    case Lie::kEmpty:
+      return 0;
+    case Lie::kHalved:
+      return inode.data.size() / 2;
+    case Lie::kOlderSize:
+      return sizes.empty() ? 0 : sizes[lie.seed % sizes.size()];
+    default:
+      return inode.data.size();
+  }
+}
+
 std::vector<std::string> SimulatedDisk::list() const {
+  std::vector<std::string> listed = names();
+  std::erase_if(listed, [this](const std::string& name) {
+    const Lie::Kind kind = lie_about(name);
+    return kind == Lie::kUnlisted || kind == Lie::kHidden;
+  });
+  return listed;
+}
+
+std::vector<std::string> SimulatedDisk::names() const {
   std::vector<std::string> names;
   for (const auto& [name, inode] : state_.names) names.push_back(name);
   for (size_t i = names.size(); i > 1; --i) std::swap(names[i - 1], names[world_.below(i)]);
@@ -264,8 +303,11 @@ std::vector<std::string> SimulatedDisk::list() const {
 
 std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
   const auto found = state_.names.find(name);
-  if (found == state_.names.end() || misreading_of(name) == Misreading::kAbsent)
+  const Lie::Kind told = lie_about(name);
+  if (found == state_.names.end() || misreading_of(name) == Misreading::kAbsent ||
+      told == Lie::kHidden)
     throw CorruptData("there is no file " + name);
+  if (told == Lie::kRefused) throw DiskFull("disk quota exceeded");
   check_inode(name);
   return std::make_shared<Handle>(*this, found->second, name);
 }
@@ -273,6 +315,10 @@ std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
 std::shared_ptr<File> SimulatedDisk::create(const std::string& name) {
   change_names({{name, std::make_shared<Inode>(Inode{++inodes_made_})}});
   return std::make_shared<Handle>(*this, state_.names.at(name), name);
+}
+
+std::shared_ptr<File> SimulatedDisk::create_new(const std::string& name) {
+  return state_.names.contains(name) ? nullptr : create(name);
 }
 
 void SimulatedDisk::rename(const std::string& from, const std::string& to) {

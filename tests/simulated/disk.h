@@ -61,6 +61,27 @@ class SimulatedDisk final : public Disk {
                                                 Misreading::kAbsent};
   Misreading misreading = Misreading::kNone;
   std::string misread_prefix;
+  // While it is set, it strikes so many of the calls about files whose names begin so. The files
+  // themselves stay as they are.
+  struct Lie {
+    enum Kind {
+      kNone,
+      kEmpty,      // a file seems so
+      kHalved,     // or to have half its size
+      kOlderSize,  // or the size that it had at some earlier sync
+      kUnlisted,   // half of the files are left out of listings
+      kHidden,     // and cannot be opened either
+      kRefused,    // no file can be opened, for lack of room
+    };
+    static constexpr Kind kKinds[] = {kEmpty, kHalved, kOlderSize, kUnlisted, kHidden, kRefused};
+    Kind kind = kNone;
+    std::string prefix;
+    double share = 1;
+    uint64_t seed = 0;  // chooses the sizes and the files; 0 for the first size, and all files
+  };
+  Lie lie;
+  // Like list(), but it never lies.
+  std::vector<std::string> names() const;
   // While set, syncs of a file with new contents fail as failing_syncs does, for lack of room.
   bool full_at_sync = false;
   // The kind of file system. NFS cannot set room aside, and ZFS also needs room to overwrite.
@@ -79,6 +100,7 @@ class SimulatedDisk final : public Disk {
   uint64_t free_bytes() const override { return capacity - std::min(capacity, used_bytes()); }
   std::shared_ptr<File> open(const std::string& name) override;
   std::shared_ptr<File> create(const std::string& name) override;
+  std::shared_ptr<File> create_new(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void sync_names() override;
@@ -96,6 +118,7 @@ class SimulatedDisk final : public Disk {
     Undo unsynced_changes, lost_changes;                  // the sync of the latter failed
     std::pair<size_t, size_t> unreadable;
     uint64_t spoilt_after = 0;  // this many healings
+    std::vector<size_t> synced_sizes;
     void drop_cache();
     void undo(const Undo& changes);
   };
@@ -110,6 +133,8 @@ class SimulatedDisk final : public Disk {
   Misreading misreading_of(const std::string& name) const {
     return name.starts_with(misread_prefix) ? misreading : Misreading::kNone;
   }
+  Lie::Kind lie_about(const std::string& name) const;
+  uint64_t shown_size(const Inode& inode, const std::string& name) const;
   void check_inode(const std::string& name) const;
 
   std::pair<size_t, size_t> unreadable_part(const Inode& inode) const;

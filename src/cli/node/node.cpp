@@ -61,10 +61,14 @@ std::optional<protocol::Ledger> ledger_in(const std::filesystem::path& folder,
                                           const study::StudyDirectory& directory,
                                           const std::string& rank) try {
   protocol::Ledger ledger(directory.layout().shards());
-  for (const char* name : {rank::LedgerFile::kName, rank::LedgerFile::kAsideName}) {
+  std::vector<std::filesystem::path> files{folder / rank::LedgerFile::kName};
+  std::ranges::copy_if(list_folder(folder), std::back_inserter(files), [](const auto& file) {
+    return rank::LedgerFile::is_set_aside(file.filename().string());
+  });
+  for (const std::filesystem::path& file : files) {
     if (ledger.head().index > 0) break;
-    rank::LedgerFile::read(bytes_of(read_file(folder / name).value_or("")),
-                           directory.identity().study_id, rank, ledger);
+    rank::LedgerFile::read(bytes_of(read_file(file).value_or("")), directory.identity().study_id,
+                           rank, ledger);
   }
   return ledger;
 } catch (const FileError& error) {

@@ -30,7 +30,8 @@ void move_to_file(std::span<KeptSlab> slabs, const std::shared_ptr<File>& file) 
   for (auto kept = slabs.begin(); kept != slabs.end();) {
     std::vector<Buffer> held;
     std::vector<ByteView> pieces;
-    for (const uint64_t start = end; kept != slabs.end() && end - start < kBytesPerWrite; ++kept) {
+    const uint64_t start = end;
+    for (; kept != slabs.end() && end - start < kBytesPerWrite; ++kept) {
       const size_t size = kept->start_of(kept->parts);
       if (kept->file) {
         kept->values = Buffer::allocate(size);
@@ -44,7 +45,7 @@ void move_to_file(std::span<KeptSlab> slabs, const std::shared_ptr<File>& file) 
       kept->file = file;
       pieces.push_back(bytes);
     }
-    file->append(pieces);
+    file->append(start, pieces);
   }
 }
 

@@ -57,7 +57,8 @@ class File {
   virtual std::function<Buffer()> read_later(uint64_t /*offset*/, size_t /*bytes*/) const {
     return nullptr;
   }
-  virtual void append(std::span<const ByteView> pieces) = 0;
+  // `end` is how much the caller has put in the file, since size() may be stale.
+  virtual void append(uint64_t end, std::span<const ByteView> pieces) = 0;
   // Sets room aside for so many more bytes, if the file system can, so that nobody else can take
   // it. The file's size does not change. Throws DiskFull.
   virtual void reserve(uint64_t /*bytes*/) {}
@@ -85,6 +86,8 @@ class Disk {
   virtual std::shared_ptr<File> open(const std::string& name) = 0;
   // Replaces any file of that name.
   virtual std::shared_ptr<File> create(const std::string& name) = 0;
+  // Null if there is a file of that name, even one that list() and open() do not show.
+  virtual std::shared_ptr<File> create_new(const std::string& name) = 0;
   virtual void rename(const std::string& from, const std::string& to) = 0;
   // Does nothing if there is no such file.
   virtual void remove(const std::string& name) = 0;
@@ -102,7 +105,7 @@ inline std::shared_ptr<File> write_new_file(Disk& disk, const std::string& name,
                                             std::span<const ByteView> pieces) {
   std::shared_ptr<File> file = disk.create(name);
   try {
-    file->append(pieces);
+    file->append(0, pieces);
     file->sync();
   } catch (const DiskFull&) {
     disk.remove(name);

@@ -39,7 +39,9 @@ class FilePool::Handle final : public File {
     return nullptr;  // likewise
   }
   void reserve(uint64_t bytes) override { present()->reserve(bytes); }
-  void append(std::span<const ByteView> pieces) override { for_writing()->append(pieces); }
+  void append(uint64_t end, std::span<const ByteView> pieces) override {
+    for_writing()->append(end, pieces);
+  }
   void overwrite(uint64_t offset, ByteView bytes) override {
     for_writing()->overwrite(offset, bytes);
   }

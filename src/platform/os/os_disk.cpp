@@ -160,9 +160,9 @@ class FencedFile final : public File {
   }
   void drop_cache() override { file_->drop_cache(); }
 
-  void append(std::span<const ByteView> pieces) override {
+  void append(uint64_t end, std::span<const ByteView> pieces) override {
     permit_->check();
-    file_->append(pieces);
+    file_->append(end, pieces);
   }
 
   void reserve(uint64_t bytes) override { file_->reserve(bytes); }
@@ -191,6 +191,7 @@ std::shared_ptr<File> open_fenced(const fs::path& folder, std::shared_ptr<const 
   if (file)
     return std::make_shared<FencedFile>(make_os_file(std::move(file), path), std::move(permit));
   if (errno == ENOENT && flags == 0) throw CorruptData(path.string() + " is missing");
+  if (errno == EEXIST) return nullptr;
   throw_disk_error("open", path, errno);
 }
 
@@ -227,8 +228,14 @@ class OsDisk final : public Disk {
     // Only a file that was seen before the permit was checked is removed, or a process that froze
     // here could remove its successor's. Truncating would empty it under its readers.
     if (faccessat(permit_->folder(), name.c_str(), F_OK, 0) == 0) remove(name);
+    if (std::shared_ptr<File> file = create_new(name)) return file;
+    throw_disk_error("open", path_ / name, EEXIST);
+  }
+
+  std::shared_ptr<File> create_new(const std::string& name) override {
     permit_->check();
-    return pool_->add(name, open_fenced(path_, permit_, O_CREAT | O_EXCL, name));
+    std::shared_ptr<File> file = open_fenced(path_, permit_, O_CREAT | O_EXCL, name);
+    return file ? pool_->add(name, std::move(file)) : nullptr;
   }
 
   void rename(const std::string& from, const std::string& to) override {

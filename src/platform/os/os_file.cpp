@@ -144,9 +144,8 @@ class OsFile final : public File {
     };
   }
 
-  void append(std::span<const ByteView> pieces) override {
+  void append(uint64_t end, std::span<const ByteView> pieces) override {
     PieceReader source(pieces);
-    uint64_t end = size();
     if (Descriptor direct = source.left() >= kDirectWriteFrom ? open_direct() : Descriptor()) {
       write_cached(source.take(-end % kDiskBlock), end);
       while (source.left() >= kDiskBlock) {

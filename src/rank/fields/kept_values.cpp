@@ -21,7 +21,7 @@ class FileInMemory final : public File {
     QUORRA_CHECK(offset + out.size() <= size());
     std::ranges::copy(ByteView(contents_).subspan(offset, out.size()), out.begin());
   }
-  void append(std::span<const ByteView>) override { QUORRA_CHECK(false); }
+  void append(uint64_t, std::span<const ByteView>) override { QUORRA_CHECK(false); }
   void overwrite(uint64_t, ByteView) override { QUORRA_CHECK(false); }
   void sync() override { QUORRA_CHECK(false); }
   void drop_cache() override {}

@@ -1,9 +1,5 @@
 #include "rank/store/handoff_files.h"
 
-#include <fmt/core.h>
-
-#include <cinttypes>
-#include <cstdio>
 #include <set>
 
 namespace quorra::rank {
@@ -20,7 +16,7 @@ uint64_t size_if_known(Disk& disk, const std::string& name) try {
   return disk.open(name)->size();
 } catch (const CorruptData&) {
   return 0;
-} catch (const DiskFault&) {
+} catch (const DiskError&) {
   return 0;
 }
 
@@ -45,33 +41,35 @@ void find_handoffs(Volume& volume, const std::string& name, FoundHandoffs& found
     }
   }
   volume.damage_found += size == 0 || next.offset < size;
+  if (!found.unreadable_files.contains(name)) found.read_files[name] = size;
 } catch (const CorruptData&) {
   found.unreadable_files.insert(name);
 } catch (const DiskFault&) {
+  found.unreadable_files.insert(name);
+} catch (const DiskFull&) {
   found.unreadable_files.insert(name);
 }
 
 FoundHandoffs recover_handoffs(Volume& volume, uint64_t enough_bytes) {
   std::set<std::pair<uint64_t, std::string>> files;
   for (const std::string& name : volume.disk.list()) {
-    uint64_t serial = 0;
-    if (std::sscanf(name.c_str(), "handoff-%18" SCNu64, &serial) != 1) continue;
-    volume.next_file = std::max(volume.next_file.load(), serial + 1);
-    files.emplace(serial, name);
+    const std::optional<FileName> parts = FileName::parse(name);
+    if (!parts || parts->kind != FileName::Kind::kHandoff) continue;
+    volume.next_file = std::max(volume.next_file.load(), parts->serial + 1);
+    files.emplace(parts->serial, name);
   }
   FoundHandoffs found;
-  std::set<std::string> unused;
   while (!files.empty() && (found.bytes_read < enough_bytes || found.sound.empty())) {
     const std::string name = files.extract(std::prev(files.end())).value().second;
     find_handoffs(volume, name, found);
-    if (!found.unreadable_files.contains(name)) unused.insert(name);
+    volume.inherited.note(name, found.read_files.contains(name) ? found.read_files.at(name) : 0);
   }
-  for (const auto& [serial, name] : files)
+  for (const auto& [serial, name] : files) {
     found.unread_files.push_back({name, size_if_known(volume.disk, name)});
+    volume.inherited.note(name, found.unread_files.back().bytes);
+  }
   volume.read_at_start += found.bytes_read;
   volume.damage_found += found.unreadable_files.size();
-  for (const auto& [id, extent] : found.sound) unused.erase(extent.file);
-  for (const std::string& name : unused) volume.discard(name);
   volume.disk.sync_names();
   return found;
 }
@@ -79,7 +77,8 @@ FoundHandoffs recover_handoffs(Volume& volume, uint64_t enough_bytes) {
 HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs) {
   QUORRA_CHECK(handoffs.begin()->first.token == handoffs.rbegin()->first.token);
   HandoffExtents extents;
-  HandoffExtent next{fmt::format("handoff-{}", volume.next_file++)};
+  const Volume::NewFile made = volume.create("handoff-", "");
+  HandoffExtent next{made.name};
   std::vector<Buffer> prefaces;
   std::vector<ByteView> pieces;
   for (const auto& [id, slabs] : handoffs) {
@@ -91,8 +90,9 @@ HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs) {
     for (const ByteView slab : slabs) next.bytes += pieces.emplace_back(slab).size();
     extents[id] = next;
   }
-  const std::shared_ptr<File> file = write_new_file(volume.disk, next.file, pieces);
   try {
+    made.file->append(0, pieces);
+    made.file->sync();
     volume.disk.sync_names();
   } catch (const DiskFull&) {
     volume.discard(next.file);

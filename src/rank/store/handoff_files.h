@@ -27,13 +27,14 @@ struct UnreadFile {
 
 struct FoundHandoffs {
   HandoffExtents sound;
-  std::set<std::string> unreadable_files;  // or damaged or gone; they may hold more
-  std::vector<UnreadFile> unread_files;    // the newest is the last
+  std::map<std::string, uint64_t> read_files;  // to what seemed to be their ends, which this gives
+  std::set<std::string> unreadable_files;      // or damaged or gone; they may hold more
+  std::vector<UnreadFile> unread_files;        // the newest is the last
   uint64_t bytes_read = 0;
 };
 
-// Checks the handoffs on the disk, from the newest file on, and removes the files that surely have
-// no sound one. It leaves the rest unread once it has read `enough_bytes`, and found a sound one.
+// Notes the handoffs' files as inherited, and checks them, from the newest on. It leaves the rest
+// unread once it has read `enough_bytes`, and found a sound handoff.
 FoundHandoffs recover_handoffs(Volume& volume, uint64_t enough_bytes = UINT64_MAX);
 // Adds the sound ones in one file, as far as its headers can be followed.
 void find_handoffs(Volume& volume, const std::string& name, FoundHandoffs& found);

@@ -158,12 +158,12 @@ size_t replay(ByteView contents, uint64_t study_id, const RankName& rank, protoc
   return used;
 }
 
-// Over what the file has from `offset` on, and beyond if that is too little.
-void write_at(File& file, uint64_t offset, ByteView bytes) {
-  const size_t within = std::min(file.size() - offset, bytes.size());
+// Over what a file of this size has from `offset` on, and beyond if that is too little.
+void write_at(File& file, uint64_t size, uint64_t offset, ByteView bytes) {
+  const size_t within = std::min(size - std::min(size, offset), bytes.size());
   const ByteView beyond = bytes.subspan(within);
   if (within > 0) file.overwrite(offset, bytes.first(within));
-  if (!beyond.empty()) file.append({&beyond, 1});
+  if (!beyond.empty()) file.append(offset + within, {&beyond, 1});
 }
 
 }  // namespace
@@ -177,7 +177,8 @@ Bytes filler(uint64_t first, uint64_t end) {
 }
 
 LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
-                       protocol::Ledger& ledger, uint64_t room, TakeSpare take_spare)
+                       protocol::Ledger& ledger, uint64_t room, TakeSpare take_spare,
+                       uint64_t process)
     : disk_(disk), room_(room), take_spare_(std::move(take_spare)) {
   const std::optional<Bytes> contents = contents_of(disk, kName);
   const ByteView found = contents ? ByteView(*contents) : ByteView();
@@ -187,24 +188,18 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const bool is_cut = !is_filler_from(used, found);
   const bool whole = !is_cut && text_of(found).starts_with(protocol::joined(owner_frame_));
   const auto names = disk.list();
-  set_aside_ = std::ranges::count(names, kAsideName) > 0;
   try {
     if (std::ranges::count(names, kReadingTestName) > 0) disk.remove(kReadingTestName);
   } catch (const DiskError&) {
     // A process that was killed has left it, and the next may remove it.
   }
-  const Bytes aside = set_aside_ ? contents_of(disk, kAsideName).value_or(Bytes()) : Bytes();
-  protocol::Ledger earlier = ledger.empty_like();
-  std::vector<Term> earlier_promises, promises;
-  const size_t used_aside = replay(aside, study_id, rank, earlier, earlier_promises);
-  sound_aside_ = sound_bytes(aside);
-  std::ranges::set_union(earlier_promises, recovered_promises_, std::back_inserter(promises));
-  const bool has_more = std::pair(earlier.head().term, earlier.head().index) >
-                        std::pair(ledger.head().term, ledger.head().index);
-  if (has_more) ledger = std::move(earlier);
-  const bool taken_back = std::exchange(recovered_promises_, promises) != promises || has_more;
+  const bool taken_back = take_back(study_id, rank, ledger);
+  const auto aside_name = [&] { return fmt::format("{}.old-{:x}", kName, process); };
+  while (aside_.contains(aside_name())) ++process;
+  inherited_ = {aside_name(), sound_bytes(found), contents && found.empty()};
   if (!contents || (!found.empty() && !whole)) check_that_reads_work(!contents);
-  if (!contents) set_aside(found);
+  if (!contents || is_cut)
+    spdlog::warn("its copy of the ledger cannot be read in full, and is kept until it is replaced");
   if (ledger.head().index == 0) {
     for (const Term term : recovered_promises_)
       append_update(to_rewrite_, Update{.promised = term});
@@ -213,10 +208,17 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const bool may_go_on = whole && !taken_back && !disk.may_get_late_writes();
   std::shared_ptr<File> fresh;
   try {
-    std::shared_ptr<File> draft = may_go_on ? draft_with_room(found.size() - used)
-                                            : write_somehow(kDraftName, views_of(to_rewrite_));
-    if (is_cut) set_aside(found);
-    disk_.rename(kDraftName, kName);  // until now, the old file is unharmed
+    std::shared_ptr<File> draft;
+    try {
+      draft = may_go_on ? draft_with_room(found.size() - used)
+                        : write_somehow(kDraftName, views_of(to_rewrite_));
+    } catch (const DiskFull&) {
+      // Only filler shows that the old file really ends here, and so is safe to go on with.
+      if (may_go_on && used == found.size())
+        draft = write_in_spare(kDraftName, views_of(to_rewrite_));
+      if (!draft) throw;
+    }
+    name_the_draft();  // until now, the old file is unharmed
     fresh = std::move(draft);
   } catch (const DiskError&) {
     const std::shared_ptr<File> old =
@@ -226,16 +228,43 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   }
   if (fresh) adopt(fresh, size_of(to_rewrite_));
   keep_room();
-  if (used_aside > 0 && is_filler_from(used_aside, aside)) remove_aside();
 }
 
-// If one is there already, the present file has no entry that it lacks.
-void LedgerFile::set_aside(ByteView found) {
-  if (std::exchange(set_aside_, true)) return;
-  spdlog::warn("its copy of the ledger cannot be read in full, and is kept until it is replaced");
-  sound_aside_ = sound_bytes(found);
-  disk_.rename(kName, kAsideName);
-  disk_.sync_names();
+bool LedgerFile::is_set_aside(std::string_view name) {
+  return name.starts_with("marks.old-") || name == "marks.unreadable";  // up to format 12
+}
+
+bool LedgerFile::take_back(uint64_t study_id, const RankName& rank, protocol::Ledger& ledger) {
+  for (const std::string& name : disk_.list()) {
+    if (is_set_aside(name)) aside_[name];
+  }
+  bool any = false;
+  for (auto& [name, sound] : aside_) {
+    const Bytes contents = contents_of(disk_, name).value_or(Bytes());
+    sound = sound_bytes(contents);
+    protocol::Ledger earlier = ledger.empty_like();
+    std::vector<Term> earlier_promises, promises;
+    replay(contents, study_id, rank, earlier, earlier_promises);
+    std::ranges::set_union(earlier_promises, recovered_promises_, std::back_inserter(promises));
+    const Term promised = recovered_promise();
+    const bool has_more = std::pair(earlier.head().term, earlier.head().index) >
+                          std::pair(ledger.head().term, ledger.head().index);
+    if (has_more) ledger = std::move(earlier);
+    const bool has_others = std::exchange(recovered_promises_, promises) != promises;
+    any |= has_more || recovered_promise() > promised || (has_others && ledger.head().index == 0);
+  }
+  return any;
+}
+
+void LedgerFile::name_the_draft() {
+  if (inherited_ && !(inherited_->seemed_missing && disk_.create_new(kName))) {
+    disk_.rename(kName, inherited_->aside_name);
+    aside_[inherited_->aside_name] = inherited_->sound_bytes;
+    inherited_.reset();
+    disk_.sync_names();
+  }
+  inherited_.reset();
+  disk_.rename(kDraftName, kName);
 }
 
 // A disk that misreads everything has no damage that could be repaired. It must not count as a
@@ -269,7 +298,7 @@ void LedgerFile::rewrite(ByteView more) {
   std::vector<ByteView> pieces = views_of(to_rewrite_);
   pieces.push_back(more);
   std::shared_ptr<File> draft = write_somehow(kDraftName, pieces);
-  disk_.rename(kDraftName, kName);
+  name_the_draft();
   adopt(std::move(draft), size_of(to_rewrite_) + more.size());
 }
 
@@ -278,16 +307,23 @@ std::shared_ptr<File> LedgerFile::write_somehow(const std::string& name,
   try {
     return write_new_file(disk_, name, pieces);
   } catch (const DiskFull&) {
-    const std::shared_ptr<File> spare = take_spare_ ? take_spare_(name) : nullptr;
-    if (!spare) throw;
-    try {
-      for (uint64_t offset = 0; const ByteView piece : pieces)
-        write_at(*spare, std::exchange(offset, offset + piece.size()), piece);
-      spare->sync();
-      return spare;
-    } catch (const DiskFull&) {
-      disk_.remove(name);  // where even overwriting takes room, this makes some
-    }
+    if (std::shared_ptr<File> spare = write_in_spare(name, pieces)) return spare;
+    throw;
+  }
+}
+
+std::shared_ptr<File> LedgerFile::write_in_spare(const std::string& name,
+                                                 std::span<const ByteView> pieces) {
+  const std::shared_ptr<File> spare = take_spare_ ? take_spare_(name) : nullptr;
+  if (!spare) return nullptr;
+  try {
+    const uint64_t size = spare->size();
+    for (uint64_t offset = 0; const ByteView piece : pieces)
+      write_at(*spare, size, std::exchange(offset, offset + piece.size()), piece);
+    spare->sync();
+    return spare;
+  } catch (const DiskFull&) {
+    disk_.remove(name);  // where even overwriting takes room, this makes some
   }
   return write_new_file(disk_, name, pieces);
 }
@@ -309,7 +345,7 @@ std::shared_ptr<File> LedgerFile::draft_with_room(uint64_t filled) {
 void LedgerFile::adopt(std::shared_ptr<File> file, uint64_t bytes) {
   disk_.sync_names();
   bytes_ = bytes;
-  size_ = room_ends_at_ = file->size();
+  size_ = room_ends_at_ = std::max(bytes, file->size());
   file_ = std::move(file);
   to_rewrite_.clear();
 }
@@ -324,10 +360,17 @@ void LedgerFile::keep_room() try {
   // What is left of it must do.
 }
 
-void LedgerFile::remove_aside() {
-  if (!std::exchange(set_aside_, false)) return;
-  disk_.remove(kAsideName);
-  disk_.sync_names();
+void LedgerFile::remove_set_aside() {
+  bool any = false;
+  for (const std::string& name : disk_.list()) try {
+      if (is_set_aside(name)) disk_.remove(name), any = true;
+    } catch (const DiskFault& fault) {
+      spdlog::warn(fault.what());
+    }
+  aside_.clear();
+  inherited_.reset();
+  may_need_aside_ = false;
+  if (any) disk_.sync_names();
   keep_room();
 }
 
@@ -353,16 +396,15 @@ void LedgerFile::write(const Update& update) try {
   if (file_ && file_->has_other_names()) leave_file();
   file_ ? append(bytes_of(bytes)) : rewrite(bytes_of(bytes));
   growth_ += bytes.size();
-  if (!update.excerpt.entries.empty() || update.excerpt.snapshot) remove_aside();
 } catch (const DiskFull&) {
-  // A full disk tears the file's end, and the rank could never vote while it kept both files.
-  if (sound_aside_ > 0) remove_aside();
+  // Only a leader that has taken over sends entries, and it has all that were published.
+  if (!update.excerpt.entries.empty() || update.excerpt.snapshot) remove_set_aside();
   throw;
 }
 
 bool LedgerFile::replace_all(const Update& whole) {
   QUORRA_CHECK(whole.excerpt.snapshot);
-  if (!file_ || set_aside_) return false;
+  if (!file_ || !aside_.empty()) return false;
   growth_ = 0;
   to_rewrite_ = owner_frame_;
   append_update(to_rewrite_, whole);
@@ -370,7 +412,7 @@ bool LedgerFile::replace_all(const Update& whole) {
   try {
     draft = draft_with_room(size_ - bytes_);
     check_present();  // a new file would hide that the disk has gone back under the running rank
-    disk_.rename(kDraftName, kName);
+    name_the_draft();
   } catch (const DiskFull&) {
     if (draft) disk_.remove(kDraftName);
     to_rewrite_.clear();
@@ -384,7 +426,7 @@ bool LedgerFile::replace_all(const Update& whole) {
 
 void LedgerFile::append(ByteView frame) try {
   if (!is_as_left(*file_)) throw DiskError("its copy of the ledger was changed while it ran");
-  write_at(*file_, bytes_, frame);
+  write_at(*file_, size_, bytes_, frame);
   file_->sync();
   bytes_ += frame.size();
   size_ = std::max(size_, bytes_);
@@ -415,8 +457,11 @@ bool LedgerFile::is_as_left(const File& file) const try {
 }
 
 void LedgerFile::check_present() const {
-  if (set_aside_ && sound_bytes(contents_of(disk_, kAsideName).value_or(Bytes())) > sound_aside_)
-    throw DiskError("its copy of the ledger can be read again, and will be used on a restart");
+  for (const std::string& name : may_need_aside_ ? disk_.list() : std::vector<std::string>()) {
+    const size_t known = aside_.contains(name) ? aside_.at(name) : 0;
+    if (is_set_aside(name) && sound_bytes(contents_of(disk_, name).value_or(Bytes())) > known)
+      throw DiskError("its copy of the ledger can be read again, and will be used on a restart");
+  }
   try {
     const std::shared_ptr<File> named = disk_.open(kName);
     if (!file_ || is_as_left(*named)) return;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,17 +30,17 @@ class LedgerFile {
   // Gives that name to a file whose contents do not matter, and returns it; or null.
   using TakeSpare = std::function<std::shared_ptr<File>(const std::string& name)>;
 
-  // Merges all that is sound into `ledger`, and rewrites the file in one piece. A file that cannot
-  // be read to its end may only have been misread. So it is set aside, and is used after all if
-  // more of it can be read before the rank has been given any entries. Throws UserError if the disk
-  // is someone else's.
+  // Merges all that is sound into `ledger`, and makes a new file of it. The old one may have been
+  // misread, or have seemed short or missing. So it is set aside, and is used after all if more of
+  // it can be read before remove_set_aside(). Throws UserError if the disk is someone else's.
   // If it cannot be rewritten, the old file stands. That is appended to if it is sound throughout,
   // and otherwise the rewriting is left to write().
   //
   // So that the rank can vote on a full disk, `room` is kept set aside at the file's end. Where
   // that fails, or the file must be replaced, the ledger is written over a spare file.
+  // `process` names what it sets aside, and should differ from that of any earlier process.
   LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger,
-             uint64_t room = 0, TakeSpare take_spare = nullptr);
+             uint64_t room = 0, TakeSpare take_spare = nullptr, uint64_t process = 0);
 
   // Throws that UserError too, and writes nothing.
   static void check_owner(Disk& disk, uint64_t study_id, const RankName& rank);
@@ -46,7 +48,7 @@ class LedgerFile {
   static std::vector<Term> read(ByteView contents, uint64_t study_id, const RankName& rank,
                                 protocol::Ledger& ledger);
   static constexpr char kName[] = "marks";
-  static constexpr char kAsideName[] = "marks.unreadable";
+  static bool is_set_aside(std::string_view name);
 
   const std::vector<Term>& recovered_promises() const { return recovered_promises_; }  // ascending
   Term recovered_promise() const {
@@ -65,10 +67,17 @@ class LedgerFile {
   // Throws DiskError if the file has been removed, cut or replaced under the running rank, or if
   // one that was set aside can be read now, so that the rank should start again.
   void check_present() const;
+  // For when the present file is known to lack nothing that the earlier ones had.
+  void remove_set_aside();
+  bool may_need_set_aside() const { return may_need_aside_; }
   // Rereads it from the medium, and throws DiskError if it is damaged.
   void scrub() const;
 
  private:
+  // Merges the files that earlier processes set aside, and returns whether they had anything more.
+  bool take_back(uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
+  void name_the_draft();
+  std::shared_ptr<File> write_in_spare(const std::string& name, std::span<const ByteView> pieces);
   void rewrite(ByteView more);
   // A new file with as much room as the old, which has so much filler.
   std::shared_ptr<File> draft_with_room(uint64_t filled);
@@ -80,8 +89,6 @@ class LedgerFile {
   std::shared_ptr<File> confirm_old_file(const Bytes& contents);
   void append(ByteView frame);
   void leave_file();  // so that the next write makes it anew
-  void set_aside(ByteView found);
-  void remove_aside();
 
   Disk& disk_;
   const uint64_t room_;
@@ -93,8 +100,15 @@ class LedgerFile {
   uint64_t bytes_ = 0;                       // that are synced
   uint64_t size_ = 0;                        // what lies between the two is filler
   uint64_t growth_ = 0;
-  bool set_aside_ = false;
-  size_t sound_aside_ = 0;  // so many bytes of that file could be read
+  // The file that the start found, for as long as that has the name.
+  struct Inherited {
+    std::string aside_name;
+    size_t sound_bytes = 0;
+    bool seemed_missing = false;
+  };
+  std::optional<Inherited> inherited_;
+  std::map<std::string, size_t> aside_;  // with how many bytes of each could be read
+  bool may_need_aside_ = true;
   std::vector<Term> recovered_promises_;
 };
 

@@ -99,6 +99,7 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
     misses_something = misses_something || std::ranges::any_of(stored.segments, is_missed);
     if (std::ranges::any_of(stored.segments, is_needed)) continue;
     all_needed = false;
+    if (!SharedFiles::is_shared(name) && volume_.inherited.protects(name)) continue;
     if ((is_log_idle || name != log_.name) && (is_archive_idle || name != archive_.name))
       names.insert(name);
   }

@@ -21,8 +21,8 @@ std::vector<ByteView> views_of(std::span<const Buffer> pieces) {
 
 }  // namespace
 
-std::string ShardStore::new_file_name(std::string_view kind) {
-  return fmt::format("shard-{}-{}.{}", shard_, volume_.next_file++, kind);
+Volume::NewFile ShardStore::create(std::string_view kind) {
+  return volume_.create(fmt::format("shard-{}-", shard_), fmt::format(".{}", kind));
 }
 
 void ShardStore::append(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces,
@@ -58,9 +58,10 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
   if (destroyed_) return;
   std::shared_ptr<File> log = std::move(tail.file);  // if anything fails, it is never used again
   // What followed a cut would lie inside the segment that was cut.
-  if (!log || log->size() != tail.bytes || log->has_other_names()) {
-    const std::string name = new_file_name(tail.suffix);
-    log = volume_.disk.create(name);
+  if (!log || volume_.inherited.protects(tail.name) || log->size() != tail.bytes ||
+      log->has_other_names()) {
+    auto [file, name] = create(tail.suffix);
+    log = std::move(file);
     try {
       volume_.disk.sync_names();
     } catch (const DiskFull&) {
@@ -73,7 +74,7 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
   }
   uint64_t offset = tail.bytes;
   try {
-    log->append(views_of(pieces));
+    log->append(offset, views_of(pieces));
     log->sync();
   } catch (const DiskFull&) {
     if (offset == 0) volume_.discard(tail.name);
@@ -165,27 +166,32 @@ void ShardStore::move_out_of(const std::string& name) {
 }
 
 ShardStore::Draft ShardStore::begin_checkpoint() {
-  std::string name = new_file_name(Draft::kSuffix);
-  return {volume_.disk.create(name), name};
+  const auto [file, name] = create(FileName::kDraftSuffix);
+  return {file, name};
 }
 
-void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
+void ShardStore::extend(Draft& draft, std::span<const Buffer> pieces) {
   volume_.disk.give_way();
   try {
-    draft.file->append(views_of(pieces));
+    draft.file->append(draft.bytes, views_of(pieces));
   } catch (const DiskError&) {
     volume_.discard(draft.name);  // the room is better used for the ledger
     throw;
   }
-  for (const Buffer& piece : pieces) volume_.bytes_written += piece.size();
+  for (const Buffer& piece : pieces) {
+    draft.bytes += piece.size();
+    volume_.bytes_written += piece.size();
+  }
 }
 
 bool ShardStore::adopt(const Draft& draft) {
-  const std::string name = new_file_name("checkpoint");
+  std::string name = draft.name;
   bool adopted = false;
   try {
     draft.file->sync();
+    name = create("checkpoint").name;  // so that the draft replaces nothing but an empty file
     volume_.disk.rename(draft.name, name);
+    volume_.inherited.forget(draft.name);
     volume_.disk.sync_names();
     adopted = !scan(name, volume_.disk.open(name)).sound.empty();
   } catch (const DiskFull&) {

@@ -13,8 +13,8 @@ SharedFiles::Account* SharedFiles::find(const std::string& name) {
 
 void SharedFiles::add(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  const bool is_new = accounts_.try_emplace(name).second;
-  QUORRA_CHECK(is_new);
+  QUORRA_CHECK(!accounts_.contains(name) || inherited_.protects(name));
+  ++accounts_[name].holders;
 }
 
 bool SharedFiles::resume(const std::string& name) {
@@ -96,7 +96,7 @@ std::optional<SharedFiles::Choice> SharedFiles::choose_to_empty(uint64_t allowed
   for (auto it = accounts_.begin(); it != accounts_.end(); ++it) {
     const Account& account = it->second;
     const bool is_due = (or_condemned && account.condemned) || (too_much && account.waste() > 0);
-    if (account.holders == 0 || !is_due) continue;
+    if (account.holders == 0 || !is_due || inherited_.protects(it->first)) continue;
     if (best == accounts_.end() || cost(account) < cost(best->second)) best = it;
   }
   if (best == accounts_.end()) return std::nullopt;
@@ -109,7 +109,7 @@ std::vector<std::string> SharedFiles::take_unheld() {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> names;
   for (auto& [name, account] : accounts_) {
-    if (account.holders > 0 || account.going) continue;
+    if (account.holders > 0 || account.going || inherited_.protects(name)) continue;
     account.going = true;
     names.push_back(name);
   }

@@ -6,11 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "rank/store/inherited_files.h"
+
 namespace quorra::rank {
 
 // The accounts of the log files that a rank's shards share (journal/shared-append.md). A file goes
-// only when nobody holds it. Until then, its bytes that no shard holds are waste. Thread-safe, and
-// never blocks.
+// only when nobody holds or protects it. Until then, its bytes that no shard holds are waste.
+// Thread-safe, and never blocks.
 class SharedFiles {
  public:
   static constexpr std::string_view kPrefix = "shard-all-";
@@ -21,7 +23,10 @@ class SharedFiles {
     uint64_t held_bytes = 0;
   };
 
-  // Whoever adds or resumes a file holds it, and must call finish().
+  explicit SharedFiles(const InheritedFiles& inherited) : inherited_(inherited) {}
+
+  // Whoever adds or resumes a file holds it, and must call finish(). One that is protected may be
+  // added again.
   void add(const std::string& name);
   // False if it must not be appended to any more.
   bool resume(const std::string& name);
@@ -50,7 +55,7 @@ class SharedFiles {
   struct Account {
     uint64_t bytes = 0;
     uint64_t held_bytes = 0;
-    size_t holders = 1;
+    size_t holders = 0;
     size_t times_chosen = 0;
     bool open = true;
     bool condemned = false;
@@ -62,6 +67,7 @@ class SharedFiles {
 
   Account* find(const std::string& name);  // under mutex_
 
+  const InheritedFiles& inherited_;
   mutable std::mutex mutex_;
   std::map<std::string, Account> accounts_;
 };

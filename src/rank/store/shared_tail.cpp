@@ -1,7 +1,5 @@
 #include "rank/store/shared_tail.h"
 
-#include <fmt/core.h>
-
 #include <utility>
 
 namespace quorra::rank {
@@ -14,7 +12,9 @@ void SharedTail::append(std::span<const Records> batch, uint64_t file_limit) {
   if (!file || bytes_ >= file_limit || file->size() != bytes_ || file->has_other_names() ||
       !volume_.shared.resume(name_)) {
     file.reset();
-    name_ = fmt::format("{}{}.log", SharedFiles::kPrefix, volume_.next_file++);
+    Volume::NewFile made = volume_.create(SharedFiles::kPrefix, ".log");
+    file = std::move(made.file);
+    name_ = std::move(made.name);
     bytes_ = 0;
     volume_.shared.add(name_);
   }
@@ -32,11 +32,8 @@ void SharedTail::append(std::span<const Records> batch, uint64_t file_limit) {
     starts.push_back(std::exchange(end, end + bytes));
   }
   try {
-    if (!file) {
-      file = volume_.disk.create(name_);
-      volume_.disk.sync_names();
-    }
-    file->append(views);
+    if (bytes_ == 0) volume_.disk.sync_names();
+    file->append(bytes_, views);
     file->sync();
   } catch (const DiskError&) {
     volume_.shared.finish(name_, end);

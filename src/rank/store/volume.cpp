@@ -4,8 +4,23 @@
 
 namespace quorra::rank {
 
-void Volume::discard(const std::string& name) const try {
+Volume::NewFile Volume::create(std::string_view prefix, std::string_view suffix) {
+  while (true) {
+    std::string name = fmt::format("{}{}{}", prefix, next_file++, suffix);
+    if (!inherited.claim(name)) continue;
+    try {
+      if (std::shared_ptr<File> file = disk.create_new(name)) return {file, name};
+    } catch (const DiskError&) {
+      inherited.forget(name);
+      throw;
+    }
+    inherited.forget(name);  // the start's listing lacked it, and the next look will find it
+  }
+}
+
+void Volume::discard(const std::string& name) try {
   disk.remove(name);
+  inherited.forget(name);
 } catch (const DiskFault& fault) {
   spdlog::warn(fault.what());
 } catch (const DiskFull& refusal) {  // on a file system that copies what it changes
@@ -34,6 +49,8 @@ std::shared_ptr<File> Volume::open_as_stored(const std::string& name) const try 
   return file;
 } catch (const DiskFault& fault) {
   throw Unreadable(fault.what());
+} catch (const DiskFull& refusal) {
+  throw Unreadable(refusal.what());
 }
 
 bool Volume::fits(const SegmentHeader& header, ShardId shard) const {

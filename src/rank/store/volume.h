@@ -6,6 +6,7 @@
 #include <string>
 
 #include "platform/env/disk.h"
+#include "rank/store/inherited_files.h"
 #include "rank/store/segment.h"
 #include "rank/store/shared_files.h"
 
@@ -23,15 +24,22 @@ struct Volume {
   std::atomic<uint64_t> bytes_written = 0;
   std::atomic<uint64_t> damage_found = 0;
   uint64_t read_at_start = 0;  // bytes of shards' files, and of handoffs
-  SharedFiles shared;
+  InheritedFiles inherited;
+  SharedFiles shared{inherited};
 
   // No file that a rank had when it saw some epoch published is about one that is more than this
   // much later: one more may have been appended, and another proposed.
   static constexpr Epoch kMostEpochsAhead = 2;
 
+  struct NewFile {
+    std::shared_ptr<File> file;
+    std::string name;
+  };
+  // Makes an empty file, whose name has the next free number between these two parts.
+  NewFile create(std::string_view prefix, std::string_view suffix);
   // Removes a file that would do no harm if it stayed. So it does stay, until the next start, if
   // the disk will not part with it.
-  void discard(const std::string& name) const;
+  void discard(const std::string& name);
   // Likewise those that SharedFiles::take_unheld() gave.
   void remove_shared(std::span<const std::string> names);
   // For a file that an earlier process wrote. That may have died before its sync, or after one

@@ -112,6 +112,7 @@ TEST_F(ManyHandoffs, AStartReadsOnlyTheNewestAndNeverReportsOneThatIsTornOrDamag
 TEST_F(ManyHandoffs, SomeAreReportedForAsLongAsAnyAreUnread) {
   write_runs(100);
   Keeper keeper(context, inbound);
+  context.volume.inherited.release();
   node.commit_disk_delay = 1s;
   // Its ledger knows none of these attempts, so once it has caught up they are all spent.
   for (int turn = 0; !disk.list().empty(); ++turn, world.run_for(100ms)) {

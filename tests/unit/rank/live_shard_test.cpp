@@ -50,7 +50,7 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
   SegmentPtr stored(const std::vector<Buffer>& pieces) {
     const std::string name = std::to_string(files++);
     const std::shared_ptr<File> file = disk.create(name);
-    for (const Buffer& piece : pieces) file->append({{piece.view()}});
+    for (const Buffer& piece : pieces) file->append(file->size(), {{piece.view()}});
     return std::make_shared<StoredSegment>(file, name, 0, parse_header(kStudy, pieces[0].view()),
                                            kStudy);
   }

@@ -81,7 +81,9 @@ TEST_F(TwoNodes, EtcdLosesKeysWithTheirLeaseAndWhenItForgets) {
   EXPECT_THAT(transact({}), ElementsAre("kept"));
 }
 
-void append(File& file, std::string_view text) { file.append(std::array{bytes_of(text)}); }
+void append(File& file, std::string_view text) {
+  file.append(file.size(), std::array{bytes_of(text)});
+}
 
 TEST(SimulatedDisk, PowerCutKeepsWhatWasSyncedAndSometimesMore) {
   std::set<std::string> outcomes;

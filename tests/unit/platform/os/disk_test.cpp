@@ -17,7 +17,9 @@ namespace {
 
 using testing::ElementsAre;
 
-void append(File& file, std::string_view text) { file.append(std::vector{bytes_of(text)}); }
+void append(File& file, std::string_view text) {
+  file.append(file.size(), std::vector{bytes_of(text)});
+}
 
 std::string contents(const File& file) {
   Bytes bytes(file.size());
@@ -68,7 +70,7 @@ TEST_F(RealDisk, KeepsAppendsOfAnyShape) {
       piece = rest.first(std::min<size_t>(rest.size(), random() % (tiny ? 9 : 1 << random() % 23)));
       rest = rest.subspan(piece.size());
     }
-    file->append(pieces);
+    file->append(file->size(), pieces);
     ASSERT_EQ(file->size(), source.size() - rest.size());
     if (random() % 8 == 0) file = disk->open("log");
   }
@@ -84,7 +86,7 @@ TEST_F(RealDisk, ReadsThatWaitTogetherGiveTheirOwnBytesOrLeaveThemToAPlainRead) 
   std::vector<std::shared_ptr<File>> files;
   for (size_t i = 0; i < 3; ++i) {
     files.emplace_back(disk->create(std::to_string(i)))
-        ->append(std::vector{ByteView(source).subspan(i)});
+        ->append(0, std::vector{ByteView(source).subspan(i)});
     files.back()->sync();
   }
   std::mt19937 random(1);
@@ -126,7 +128,7 @@ TEST_F(RealDisk, KeepsAppendsThatAreMostlyAlignedBlocks) {
         piece = source.view().subspan(offset, random() % (trial ? 80 : 4) * kDiskBlock + ragged());
         expected += text_of(piece);
       }
-      file->append(pieces);
+      file->append(file->size(), pieces);
     }
     ASSERT_TRUE(contents(*file) == expected) << trial;
   }
@@ -140,7 +142,7 @@ TEST_F(RealDisk, ReadersSeeEveryFinishedAppendWhileOthersGoOn) {
   const std::jthread writer([&] {
     for (std::mt19937 random(1); finished < source.size();) {
       const size_t size = std::min<size_t>(random() % 300'000, source.size() - finished);
-      file->append(std::array{ByteView(source).subspan(finished, size)});
+      file->append(file->size(), std::array{ByteView(source).subspan(finished, size)});
       finished += size;
     }
   });
@@ -272,6 +274,12 @@ TEST_F(RealDisk, AdmitsOneUserAtATime) {
               testing::ThrowsMessage<UserError>(testing::HasSubstr("another process")));
   disk.reset();
   EXPECT_NO_THROW(open_disk(scratch.path / "a" / "b"));
+}
+
+TEST_F(RealDisk, ANewFileNeverReplacesAnother) {
+  append(*disk->create_new("log"), "first");
+  EXPECT_EQ(disk->create_new("log"), nullptr);
+  EXPECT_EQ(contents(*disk->open("log")), "first");
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ TEST(SectionWriter, EverySectionCanBeReadBackWhateverThePadding) {
   simulated::World world{1};
   simulated::SimulatedDisk disk{world};
   const auto file = disk.create("log");
-  for (const Buffer& piece : written.pieces) file->append(std::array{piece.view()});
+  for (const Buffer& piece : written.pieces) file->append(file->size(), std::array{piece.view()});
   const StoredSegment segment(file, "log", 0, parse_header(kStudy, written.pieces[0].view()),
                               kStudy);
 

@@ -30,6 +30,7 @@ class ShardStoreTest : public StoreFixture {
     disk.cut_power();
     auto stores = ShardStore::recover(volume, 1);
     store = stores.empty() ? std::make_shared<ShardStore>(volume, 0) : stores.at(0);
+    volume.inherited.release();
   }
 
   Volume volume{disk, kStudy, 1};
@@ -132,7 +133,7 @@ TEST_F(ShardStoreTest, ALogThatWasMisreadLongAgoIsKeptWhenItIsMisreadAgain) {
 }
 
 TEST_F(ShardStoreTest, ACheckpointThatWasHalfWrittenGoesAtTheNextStart) {
-  const ShardStore::Draft draft = store->begin_checkpoint();
+  ShardStore::Draft draft = store->begin_checkpoint();
   store->extend(draft, {{segment(SegmentKind::kCheckpoint, 0, 2, proposal_of(2))[0]}});
   EXPECT_THAT(ShardStore::recover(volume, 1), testing::IsEmpty());
   EXPECT_THAT(disk.list(), testing::IsEmpty());
@@ -228,6 +229,8 @@ TEST_F(ShardStoreTest, AnUnreadableLedgerIsSetAsideAndTakenBackIfItIsStillWanted
   disk.heal();
   EXPECT_THROW(second.check_present(), DiskError);
   EXPECT_THAT(start(), testing::Pair(ledger.head().index, 7));
+  LedgerFile(disk, kStudy, "rank-0", empty).remove_set_aside();
+  EXPECT_EQ(empty.head(), ledger.head());
   EXPECT_THAT(disk.list(), testing::ElementsAre(LedgerFile::kName));
 }
 
@@ -244,8 +247,10 @@ TEST_F(ShardStoreTest, ALedgerThatAloneIsMisreadComesBackWhole) {
     running.write({.promised = ++term});
     disk.misreading = {};
     EXPECT_THROW(running.check_present(), DiskError) << "it should start again";
-    EXPECT_EQ(LedgerFile(disk, kStudy, "rank-0", last).recovered_promise(), term);
+    LedgerFile restarted(disk, kStudy, "rank-0", last);
+    EXPECT_EQ(restarted.recovered_promise(), term);
     ASSERT_EQ(last.head(), ledger.head());
+    restarted.remove_set_aside();
     EXPECT_THAT(disk.list(), testing::ElementsAre(LedgerFile::kName));
   }
 }
@@ -277,7 +282,7 @@ TEST_F(ShardStoreTest, ALedgerInTheSpareFileKeepsWhatWasSyncedThroughACrashAtAny
       protocol::Ledger recovered(1);
       LedgerFile file(disk, kStudy, "rank-0", recovered, 0, take_spare);
       const Term first = file.recovered_promise() + 1;
-      EXPECT_THROW(file.write({.promised = first}), DiskFull);
+      ASSERT_THAT(disk.list(), testing::Not(testing::Contains("spare")));
       disk.crash_after(changes % 20, [&] { crashed = true; });
       for (Term term = first; term < first + 5; ++term) {
         file.write({.promised = term});
@@ -291,6 +296,20 @@ TEST_F(ShardStoreTest, ALedgerInTheSpareFileKeepsWhatWasSyncedThroughACrashAtAny
     EXPECT_GE(LedgerFile(disk, kStudy, "rank-0", recovered).recovered_promise(), synced);
     EXPECT_EQ(recovered.head(), ledger.head());
   }
+}
+
+TEST_F(ShardStoreTest, AFullDiskCostsNoPartOfALedgerThatSeemedOlder) {
+  protocol::Ledger first(1), older(1), last(1);
+  LedgerFile(disk, kStudy, "rank-0", first).write({1, ledger.excerpt_after({})});
+  disk.lie = {simulated::SimulatedDisk::Lie::kOlderSize};
+  LedgerFile file(disk, kStudy, "rank-0", older);
+  ASSERT_EQ(older.head().index, 0);
+  disk.quota = 0;
+  EXPECT_THROW(file.write({.promised = 2}), DiskFull);
+  disk.lie = {};
+  disk.quota = UINT64_MAX;
+  const LedgerFile restarted(disk, kStudy, "rank-0", last);
+  EXPECT_EQ(last.head(), ledger.head());
 }
 
 TEST_F(ShardStoreTest, AnOlderLedgerOfTheSameSizeIsNotBelieved) {
@@ -391,6 +410,18 @@ TEST_F(ArchiveTest, NeitherRestartsNorRepeatsAddToTheFiles) {
   }
   EXPECT_EQ(store->archived(state()), 8);
   EXPECT_EQ(disk.list().size(), 1);
+}
+
+TEST_F(ArchiveTest, OneThatSeemedShortAtAStartIsNotWrittenOver) {
+  for (const Epoch epoch : {2, 4, 6}) archive(epoch - 2, epoch);
+  disk.lie = {simulated::SimulatedDisk::Lie::kOlderSize};
+  store = ShardStore::recover(volume, 1).at(0);
+  ASSERT_EQ(store->archived(state()), 2);
+  archive(2, 3);
+  truncate({});
+  disk.lie = {};
+  restart();
+  EXPECT_EQ(store->archived(state()), 6);
 }
 
 TEST_F(ArchiveTest, ARepairOfAnyLengthGoesIfTheFaultPasses) {

@@ -45,6 +45,8 @@ class SharedTailTest : public StoreFixture {
     volume.reset(new Volume{disk, kStudy, 1});
     tail.emplace(*volume);
     stores = ShardStore::recover(*volume, kShards);
+    volume->inherited.release();
+    volume->remove_shared(volume->shared.take_unheld());
     found = stores.size();
     for (ShardId shard = 0; shard < kShards; ++shard)
       stores.try_emplace(shard, std::make_shared<ShardStore>(*volume, shard));
@@ -172,7 +174,7 @@ TEST_F(SharedTailTest, AnIndexHidesNoRecordOfAnAppendThatIsStillBeingNoted) {
   uint64_t last = 0;
   for (ShardId shard = 0; shard < kShards; ++shard) {
     last = file->size();
-    for (const Buffer& piece : record(shard, 2)) file->append({{piece.view()}});
+    for (const Buffer& piece : record(shard, 2)) file->append(file->size(), {{piece.view()}});
   }
   file->sync();
   const SegmentHeader header = parse_header(kStudy, record(2, 2)[0].view());

@@ -40,7 +40,7 @@ class StoreFixture : public testing::Test {
             contents};
   }
   void write_checkpoint(ShardStore& store, ShardId shard, Epoch epoch) const {
-    const ShardStore::Draft draft = store.begin_checkpoint();
+    ShardStore::Draft draft = store.begin_checkpoint();
     store.extend(draft, segment(SegmentKind::kCheckpoint, shard, epoch, proposal_of(epoch)));
     ASSERT_TRUE(store.adopt(draft));
   }
