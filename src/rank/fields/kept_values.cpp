@@ -81,7 +81,7 @@ void archive_kept_values(const ShardArithmetic& arithmetic, uint64_t study_id,
     table.resize(first + merged.runs(), Section::of({}));
     Bytes block;
     finish_kept_block(shape, merged, block);
-    table[first] = Section::of(block);
+    table[first] = Section::with_opening(block);
     pieces.push_back(Buffer::copy_of(block));
   };
   for (const SegmentPtr& record : records) {

@@ -5,7 +5,7 @@
 namespace quorra::rank {
 namespace {
 
-constexpr size_t kHeadBytes = 12;  // a Section, which is that of the directory
+constexpr size_t kHeadBytes = Section::kOpeningBytes;  // a Section, which is that of the directory
 constexpr size_t kRowBytes = 16;
 
 struct DirectoryRow {
@@ -91,6 +91,13 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
     start = whole.offset;
     Buffer opening =
         held.empty() ? segment->read_part(start, opening_bytes(whole, most_windows)) : held;
+    // Any sound block would pass its own checksums here. An older record must be read whole to tell,
+    // or a count might give another's codes new checksums.
+    if (whole.section.opening_checksum != 0) {
+      whole.section.verify_opening(opening.view());
+    } else if (segment->label().kind == SegmentKind::kRecord) {
+      held.empty() ? void(segment->read(whole)) : whole.section.verify(held.view().first(size));
+    }
     const auto head = Decoder(opening.view()).next<Section>();
     uint64_t offset = kHeadBytes + head.bytes;
     if (offset > size) throw CorruptData("a block is cut short");

@@ -3,7 +3,7 @@
 //
 // A block has its directory's size (4 bytes) and checksum (8), the directory, and the windows. The
 // directory is a count (4), and the number (4), size (4) and checksum (8) of each window that is
-// not empty.
+// not empty. The segment's table has a checksum of the first 12 bytes, which ties it to its place.
 //
 // For each run that has an entry in it, a window has the number of runs passed over, the size of
 // the entry, and the entry. Both numbers are LEB128. A run that is dry in a window has no entry.

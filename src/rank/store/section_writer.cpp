@@ -11,8 +11,9 @@ SectionWriter::SectionWriter(std::span<Section> rows, Bytes& scratch)
   pending_.clear();
 }
 
-void SectionWriter::end_section() {
-  rows_[ended_++] = Section::of(ByteView(pending_).subspan(section_start_));
+void SectionWriter::end_section(bool has_opening) {
+  const ByteView contents = ByteView(pending_).subspan(section_start_);
+  rows_[ended_++] = has_opening ? Section::with_opening(contents) : Section::of(contents);
   if (pending_.size() >= kPaddedFrom) {
     const size_t blocks = pending_.size() / kDiskBlock * kDiskBlock;
     pieces_.push_back(Buffer::copy_of(ByteView(pending_).first(blocks)));

@@ -16,7 +16,8 @@ class SectionWriter {
 
   // Append a section's contents to this, and then call end_section().
   Bytes& out() { return pending_; }
-  void end_section();
+  // `has_opening`: see Section::opening_checksum.
+  void end_section(bool has_opening = false);
   // The pieces so far, if they have at least so many bytes.
   std::vector<Buffer> take(size_t least_bytes);
   // The rest, once every row has had its section.

@@ -1,5 +1,7 @@
 #include "rank/store/segment.h"
 
+#include <algorithm>
+
 #include "platform/env/disk.h"
 
 namespace quorra::rank {
@@ -10,10 +12,19 @@ constexpr uint64_t kLargestPayload = uint64_t{1} << 48;  // keeps offsets from o
 
 Bytes encode_table(const std::vector<Section>& table, uint64_t payload_bytes) {
   Bytes encoded = encode(table);
-  if (payload_bytes < kPaddedFrom) return encoded;
+  const bool has_openings = std::ranges::any_of(table, &Section::opening_checksum);
+  if (payload_bytes < kPaddedFrom && !has_openings) return encoded;
   for (const Section& section : table) Encoder(encoded).put(section.padding);
+  if (has_openings) {
+    for (const Section& section : table) Encoder(encoded).put(section.opening_checksum);
+  }
+  if (payload_bytes < kPaddedFrom) return encoded;
   encoded.resize(encoded.size() + -(SegmentHeader::kBytes + encoded.size()) % kDiskBlock);
   return encoded;
+}
+
+uint32_t checksum_of_opening(ByteView start) {
+  return uint32_t(checksum(start.first(std::min(start.size(), Section::kOpeningBytes)))) | 1;
 }
 
 uint64_t payload_bytes_of(const std::vector<Section>& table) {
@@ -31,6 +42,17 @@ Section Section::of(ByteView contents) {
 
 void Section::verify(ByteView contents) const {
   if (quorra::checksum(contents) != checksum) throw CorruptData("a section fails its checksum");
+}
+
+Section Section::with_opening(ByteView contents) {
+  Section section = of(contents);
+  if (!contents.empty()) section.opening_checksum = checksum_of_opening(contents);
+  return section;
+}
+
+void Section::verify_opening(ByteView start) const {
+  if (checksum_of_opening(start) != opening_checksum)
+    throw CorruptData("a section begins with another's bytes");
 }
 
 Buffer segment_preface(uint64_t study_id, const SegmentLabel& label,
@@ -70,6 +92,9 @@ std::vector<Section> parse_table(const SegmentHeader& header, ByteView bytes) {
   auto table = decoder.next<std::vector<Section>>();
   if (!decoder.rest().empty()) {
     for (Section& section : table) section.padding = decoder.next<uint16_t>();
+  }
+  if (decoder.rest().size() >= table.size() * sizeof(uint32_t)) {  // or zeros, which say the same
+    for (Section& section : table) section.opening_checksum = decoder.next<uint32_t>();
   }
   if (table.size() != header.sections || payload_bytes_of(table) != header.payload_bytes) {
     throw CorruptData("a table disagrees with its header");

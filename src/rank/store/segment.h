@@ -36,12 +36,18 @@ struct Section {
   uint64_t checksum = 0;
   QUORRA_FIELDS(bytes, checksum)
   uint16_t padding = 0;  // zeros after it
+  // Of its first kOpeningBytes, if those vouch for the rest, so that parts of it can be read alone.
+  // Otherwise 0, as it always is before format 13.
+  uint32_t opening_checksum = 0;
+  static constexpr size_t kOpeningBytes = 12;
 
   uint64_t padded_bytes() const { return uint64_t{bytes} + padding; }
 
   static Section of(ByteView contents);
-  // Throws CorruptData unless `contents` are this section's.
+  static Section with_opening(ByteView contents);
+  // These throw CorruptData unless the bytes are this section's.
   void verify(ByteView contents) const;
+  void verify_opening(ByteView start) const;
 };
 
 struct SegmentHeader {
@@ -63,7 +69,7 @@ struct SegmentHeader {
 Buffer segment_preface(uint64_t study_id, const SegmentLabel& label,
                        const std::vector<Section>& table);
 
-// An upper bound on the size of that.
+// An upper bound on the size of that, if no section has an opening.
 uint64_t most_preface_bytes(uint32_t sections, uint64_t payload_bytes);
 
 // These throw CorruptData.

@@ -1,0 +1,40 @@
+#include "rank/fields/window_blocks.h"
+
+#include <gmock/gmock.h>
+
+#include "rank/fields/kept_values.h"
+
+namespace quorra::rank {
+namespace {
+
+Buffer block_with(std::string_view entry) {
+  BlockWriter writer(1);
+  writer.add(0, bytes_of(entry));
+  writer.end_run();
+  Bytes block;
+  writer.finish(block);
+  return Buffer::copy_of(block);
+}
+
+TEST(WindowBlocks, OneOfAnotherRecordIsDamageInEveryFormat) {
+  const Buffer own = block_with("its own"), other = block_with("another");
+  for (const Section& row : {Section::with_opening(own.view()), Section::of(own.view())}) {
+    for (const bool is_held : {false, true}) {
+      for (const Buffer* found : {&own, &other}) {
+        const SegmentPtr record =
+            record_in_memory(1, {{segment_preface(1, {SegmentKind::kRecord}, {row}), *found}});
+        StoredBlock block{.segment = record.get(), .held = is_held ? *found : Buffer()};
+        const auto list = [&] { block.list(record->extents().front(), 1, {{0U}}); };
+        if (found == &own) {
+          list();
+        } else {
+          EXPECT_THROW(list(), CorruptData);
+        }
+        EXPECT_EQ(record->damaged(), found == &other);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace quorra::rank
