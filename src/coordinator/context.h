@@ -19,8 +19,9 @@ struct LeaderContext {
   // has begun, has outgrown voters who could all go back in time, and has counted these runs. A
   // later leader might otherwise found it again, or believe old disks. `changed` then follows.
   std::function<bool(uint64_t index)> may_publish;
-  // Likewise, before a solver is told that the entry has counted its run.
-  std::function<bool(uint64_t index)> may_acknowledge;
+  // Likewise, before a solver is told that this published epoch has counted its run. It is also
+  // false while a copy of that epoch is known to be lost.
+  std::function<bool(Epoch epoch)> may_acknowledge;
 
   protocol::Ledger ledger;
   Term term = 0;  // 0 until etcd's ledger has been read

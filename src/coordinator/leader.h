@@ -4,6 +4,7 @@
 #include <string>
 
 #include "coordinator/commit/epochs.h"
+#include "coordinator/commit/lost_copies.h"
 #include "coordinator/log/election.h"
 #include "coordinator/log/readers.h"
 #include "coordinator/log/takeover.h"
@@ -72,6 +73,7 @@ class Leader {
   Readers readers_{context_, sessions_, sequencer_, standstill_, etcd_};
   Attempts attempts_{context_, sessions_, sequencer_};
   Epochs epochs_{context_, sessions_, sequencer_, attempts_};
+  LostCopies lost_copies_{context_, sessions_.views()};
   Placement placement_{context_, sessions_, sequencer_};
   VoterCheck voter_check_{context_, sessions_, sequencer_};
   VoterChooser voters_{context_, sessions_, sequencer_, voter_check_};

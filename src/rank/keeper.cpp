@@ -360,28 +360,48 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
   shut_ =
       !has_disk_for(largest_asked_) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
   context_.stats.handoff_bytes = file_bytes_ + arriving_bytes_;
+  note_last_copies();
   unread_.empty() ? scrub_next() : read_unread();
   retry_unreadable();
+}
+
+// The leader must not go on counting on a damaged one, since it decides by that whether the study
+// can do without the rank that has gone.
+void Keeper::note_last_copies() {
+  const std::vector<ShardId>& shards = context_.directive.last_copies;
+  if (shards == last_copies_) return;
+  for (const auto& [id, extent] : kept_ | std::views::reverse) {
+    if (std::ranges::binary_search(shards, id.shard) &&
+        !std::ranges::binary_search(last_copies_, id.shard))
+      urgent_.push_back(id);
+  }
+  std::erase_if(urgent_, [&](auto id) { return !std::ranges::binary_search(shards, id.shard); });
+  last_copies_ = shards;
 }
 
 // Nothing is copied again. A damaged handoff is only no longer counted, and its shard's catching up
 // is its repair.
 void Keeper::scrub_next() {
   const Time now = context_.loop.now();
-  if (scrubbing_ || now < scrub_at_) return;
-  if (unscrubbed_.empty() && !kept_.empty()) {
+  if (scrubbing_ || (now < scrub_at_ && urgent_.empty())) return;
+  if (unscrubbed_.empty() && !kept_.empty() && now >= scrub_at_) {
     for (const auto& [id, extent] : kept_ | std::views::reverse) unscrubbed_.push_back(id);
     between_scrubs_ = std::min(kBetweenScrubs, kLongestScrubRound / std::ssize(kept_));
     scrub_at_ = now;
   }
   HandoffExtents due;
-  for (uint64_t bytes = 0; !unscrubbed_.empty() && scrub_at_ <= now && bytes < kBytesReadAtOnce;
-       unscrubbed_.pop_back()) {
-    const auto next = kept_.find(unscrubbed_.back());
-    if (next == kept_.end()) continue;
+  uint64_t bytes = 0;
+  const auto take_next = [&](std::vector<wire::HandoffId>& queue) {
+    const auto next = kept_.find(queue.back());
+    queue.pop_back();
+    if (next == kept_.end()) return false;
     due.insert(*next);
     bytes += next->second.bytes;
-    scrub_at_ += between_scrubs_;
+    return true;
+  };
+  while (!urgent_.empty() && bytes < kBytesReadAtOnce) take_next(urgent_);
+  while (!unscrubbed_.empty() && scrub_at_ <= now && bytes < kBytesReadAtOnce) {
+    if (take_next(unscrubbed_)) scrub_at_ += between_scrubs_;
   }
   if (due.empty()) return;
   scrubbing_ = true;

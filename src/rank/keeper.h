@@ -91,6 +91,7 @@ class Keeper {
   void take(const FoundHandoffs& found, const std::set<std::string>& names);
   void remove_unused();
   void read_unread();
+  void note_last_copies();
   void scrub_next();
   bool is_needless(UnreadableFile& file) const;
   void retry_unreadable();
@@ -118,6 +119,8 @@ class Keeper {
   std::vector<wire::HandoffId> unscrubbed_;  // in this round; the next is the last
   Time scrub_at_;                            // when that one is due
   Duration between_scrubs_{};
+  std::vector<ShardId> last_copies_;     // as in the last directive
+  std::vector<wire::HandoffId> urgent_;  // to be scrubbed at once, and likewise
   bool scrubbing_ = false;
 };
 

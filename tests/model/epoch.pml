@@ -7,6 +7,8 @@
  *                 lost already, it still can without any one rank.
  *   EXACTLY ONCE  Every record, checkpoint and state holds its manifest's runs, once and in order.
  *   STRICT READS  An answer is exactly the epoch that was asked for.
+ *   TRUE ANSWERS  With ANSWERS, a solver is told of an epoch apart from its publication. Unless a
+ *                 rank is silent then, each of its runs is on two disks, even if a disk was lost.
  *   PROGRESS      Once faults stop, every run whose solver lives is acknowledged, although a rank
  *                 stays dead and nobody moves its shard. If both holders work, they catch up, the
  *                 primary can answer from memory, and the handoffs are deleted.
@@ -51,6 +53,9 @@
 #ifndef DEATHS
 #define DEATHS 0 /* a sealed one can no longer send: its solver died, or did not keep it */
 #endif
+#ifndef ANSWERS
+#define ANSWERS 0
+#endif
 #define PROPOSALS (RUNS + TAKEOVERS + DEATHS) /* at most 6 */
 
 /* Sets of ranks, of runs and of proposals are bit masks. */
@@ -84,6 +89,7 @@ byte tail;
 
 byte tip;        /* the open proposal, or else HEAD */
 byte replicated; /* as in the directive. It never falls, because an old directive may be in flight */
+byte answered;   /* the last epoch whose solvers have been told */
 byte alive = ONLY(RUNS) - 1; /* the runs that their solvers can send */
 
 /* Each rank's disk. `holds` is what its checkpoint and the unbroken log after that amount to. */
@@ -216,6 +222,20 @@ inline propose(runs) {
 #endif
 #define NEXT_REPLICATED LOWEST(RELEASABLE & ~line[replicated])
 
+/* A silent rank is taken to have what it last reported, and a silent holder to have everything. */
+#define CLAIMED(one) (HAVING(told_holds, PUBLISHED) | HAVING(told_handoffs, one))
+#if defined(WITHOUT_AWAITING_A_LOST_COPY)
+#define KNOWN_SHORT(one) false
+#elif defined(WITH_AWAITING_THE_SILENT)
+#define KNOWN_SHORT(one) !SEVERAL(WORKING & CLAIMED(one))
+#else
+#define KNOWN_SHORT(one) !SEVERAL(CLAIMED(one) | HOLDERS & ~WORKING)
+#endif
+#define ANY_RUN(is) \
+  (HAS(BATCH(PUBLISHED), 0) && is(0) || HAS(BATCH(PUBLISHED), 1) && is(1) || \
+   HAS(BATCH(PUBLISHED), 2) && is(2))
+#define ON_ONE_DISK(one) !SEVERAL(HAVING(holds, PUBLISHED) | HAVING(handoffs, one))
+
 proctype leader() {
 end:
   do
@@ -232,6 +252,11 @@ end:
   :: d_step { /* publishes, and so acknowledges */
        tail > 0 && MAY_PUBLISH ->
        copy_entry(0, 1); copy_entry(1, tail); drop_entry()
+     }
+  :: d_step {
+       ANSWERS && answered != PUBLISHED && !ANY_RUN(KNOWN_SHORT) ->
+       answered = PUBLISHED;
+       assert(WORKING != EVERYONE || paused != NONE || !ANY_RUN(ON_ONE_DISK)) /* TRUE ANSWERS */
      }
   :: d_step {
        NEXT_REPLICATED != NONE && ON_ALL_HOLDERS(NEXT_REPLICATED) -> replicated = NEXT_REPLICATED
@@ -482,6 +507,7 @@ inline check_progress() {
   if
   :: REBUILDABLE(HEAD, holds, handoffs, WORKING) ->
      assert(WITHIN(alive, runs_in[PUBLISHED]));
+     assert(!ANSWERS || answered == PUBLISHED || (disk_losses > 0 && stopped != NONE));
      if
      :: WITHIN(HOLDERS, WORKING) ->
         assert(label[entry[0].primary] == PUBLISHED && WITHIN(HOLDERS, HAVING(holds, PUBLISHED)));

@@ -91,8 +91,8 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
     start = whole.offset;
     Buffer opening =
         held.empty() ? segment->read_part(start, opening_bytes(whole, most_windows)) : held;
-    // Any sound block would pass its own checksums here. An older record must be read whole to tell,
-    // or a count might give another's codes new checksums.
+    // Any sound block would pass its own checksums here. An older record must be read whole to
+    // tell, or a count might give another's codes new checksums.
     if (whole.section.opening_checksum != 0) {
       whole.section.verify_opening(opening.view());
     } else if (segment->label().kind == SegmentKind::kRecord) {

@@ -15,7 +15,8 @@ void misplace_a_section(SimulatedDisk& disk) {
   };
   for (const std::string& name : disk.names()) {
     if (!name.ends_with(".log")) continue;
-    for (const auto& record : rank::scan_segments(disk.open(name), name, kStudyId, interest).sound) {
+    for (const auto& record :
+         rank::scan_segments(disk.open(name), name, kStudyId, interest).sound) {
       const rank::StoredSegment::Extent extent = record->extents().back();
       by_size.insert({extent.section.bytes, {record, extent}});
     }
