@@ -57,7 +57,7 @@ class Watershed(Workload):
 
 def study_of(watershed: Watershed) -> Study:
     peak = {"outside": 0, "keep_values": True, "expected_range": [0, 10], "wet_share": 0.15}
-    peak |= {"absolute_error": watershed.absolute_error}
+    peak |= {"absolute_error": watershed.absolute_error, "low_is_worse": False}
     changes = {
         "percentiles": _PERCENTILES,
         "return_periods": _PERIODS,

@@ -166,6 +166,12 @@ void add_question_options(CLI::App& app, api::Question& question, CLI::Option* f
   add("--add-up", question.add_up, "FIELD", "Add FIELD_sum, each run's sum over all the features")
       ->delimiter(',')
       ->needs(at);
+  add("--low-is-worse", question.low_is_worse, "FIELD",
+      "This field's lowest values are its worst, as a freeboard's are")
+      ->delimiter(',');
+  add("--high-is-worse", question.high_is_worse, "FIELD",
+      "This field's highest values are its worst, as a depth's are")
+      ->delimiter(',');
   add("--nearest", question.nearest, "MAP",
       "Name the run that is nearest to a map, such as peak_p95");
   app.add_flag("--which-run", question.which_run,

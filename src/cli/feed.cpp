@@ -14,6 +14,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
 #include "study/directory/replay.h"
+#include "study/dry_value.h"
 #include "study/footprint.h"
 #include "study/mesh/globe.h"
 #include "study/mesh/solver_file.h"
@@ -69,6 +70,8 @@ nlohmann::json describe_source(size_t index, const study::Study& study, const st
   field["may_end_early"] = source.may_end_early();
   field["takes_nan"] = source.missing.has_value();
   if (source.missing.value_or(0) != 0) field["dry_mark"] = *source.missing;
+  // A study of an earlier release keeps its rule.
+  field["has_dry_side"] = !layout.dry_marks.empty() && layout.dry_marks[index];
   if (source.fill_value) field["fill_value"] = *source.fill_value;
   if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
   if (place.mesh && place.mesh->is_grid()) field["grid"] = place.mesh->value_shape();
@@ -108,14 +111,35 @@ nlohmann::json describe_made_fields(const study::Study& study) {
   return made;
 }
 
+// A file does not say on which side its arrays' dry ground is. Each has the side that would leave
+// it on the field's own, or else none. Python gives it the number `dry`, and gets NaN for it.
+void add_dry_ground(const study::Formula& formula, study::DryMark own, nlohmann::json& described) {
+  // An array may really have a small mark's number, as a bed at -1 does, so that one is never
+  // given.
+  const double number = -999 < own.number && own.number < 9999 ? -0x1p127 : own.number;
+  std::vector<std::optional<study::DryMark>> marks;
+  for (size_t input = 0; input < formula.names.size(); ++input) {
+    std::vector<int> ways(formula.names.size());
+    ways[input] = 1;
+    const auto [rises, falls] = formula.trend(ways, study::Formula::Through::kShifts);
+    marks.push_back({{number, rises == falls ? NAN : rises ? own.place : -own.place}});
+  }
+  Bytes code = encode(formula);
+  Encoder(code).put(marks);
+  described.update({{"code", code}, {"dry", number}});
+}
+
 // Of FIELD=FILES:=EXPRESSION[@STEPS]. Null for any other --field.
-nlohmann::json describe_formula(const std::string& source) try {
+nlohmann::json describe_formula(const std::string& source, const study::Layout& layout) try {
   const size_t colon = source.find(":=");
   if (colon == source.npos) return nullptr;
   const std::string rest = source.substr(colon + 2);
   const study::Formula formula = study::parse_expression(rest.substr(0, rest.rfind('@')));
   if (formula.names.empty()) throw UserError("names no array.\n  Name one of the files'.");
-  return describe(formula);
+  nlohmann::json described = describe(formula);
+  const auto mark = study::dry_mark(layout, source.substr(0, source.find('=')));
+  if (mark && !layout.dry_marks.empty()) add_dry_ground(formula, *mark, described);
+  return described;
 } catch (const UserError& mistake) {
   throw UserError(fmt::format("--field {} {}", source, mistake.what()));
 }
@@ -175,14 +199,15 @@ int feed(const std::string& path, const FeedOptions& options) {
   const bool has_file = !options.study_file.empty();
   if (path.empty() && !has_file)
     throw UserError("--dir is required.\n  Or, with --preview, give the study file with --study.");
-  nlohmann::json formulas;
-  for (const std::string& source : options.sources) formulas.push_back(describe_formula(source));
   std::vector<std::string> command;
   if (options.describe_in.empty()) command = study::feed_command("main");
   const study::StudyDirectory directory(
       has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
                : replays_or(path));
   const study::Study study = study::read_study(directory);
+  nlohmann::json formulas;
+  for (const std::string& source : options.sources)
+    formulas.push_back(describe_formula(source, directory.layout()));
   nlohmann::json job = {
       {"dir", directory.path()},
       {"sources", options.sources},

@@ -214,13 +214,15 @@ quorra_status quorra_check_centres(const char* dir, const char* place, const dou
 quorra_status quorra_evaluate(const void* formula, size_t formula_bytes, const double* inputs,
                               size_t count, double* results) {
   return answer_about_directory([&] {
-    const auto decoded = quorra::decode<quorra::study::Formula>(
-        {static_cast<const std::byte*>(formula), formula_bytes});
+    quorra::Decoder decoder({static_cast<const std::byte*>(formula), formula_bytes});
+    const auto decoded = decoder.next<quorra::study::Formula>();
+    quorra::study::Formula::DryMarks marks{{}, NAN};
+    if (!decoder.rest().empty()) decoder.get(marks.of_inputs);
     std::vector<quorra::study::CellValues> arrays;
     while (arrays.size() < decoded.names.size())
       arrays.emplace_back(std::span(inputs + arrays.size() * count, count));
     const quorra::client::DefaultArithmetic arithmetic;
-    decoded.evaluate(arrays, 0, {results, count});
+    decoded.evaluate(arrays, 0, {results, count}, marks);
   });
 }
 

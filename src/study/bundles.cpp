@@ -15,7 +15,7 @@ constexpr uint32_t kBundleCells = 512;
 Bytes likeness(const Layout& layout, Field field) {
   const uint64_t period = layout.sampling_period(field);
   std::optional<double> mark;
-  if (!layout.dry_ends.empty()) mark = Absence(layout, field).stored_mark;
+  if (layout.ranks_dry_marks()) mark = Absence(layout, field).stored_mark;
   field.name.clear();
   field.steps = field.first_slab = 0;
   field.derived.reset(), field.never.reset(), field.tolerance.reset();

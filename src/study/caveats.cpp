@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "study/old_dry_marks.h"
+
 namespace quorra::study {
 namespace {
 
@@ -48,7 +50,7 @@ std::string about_dry_marks(const std::vector<const Field*>& fields, const Layou
   std::vector<std::string> marks;
   std::set<std::string> names;
   for (const Source& source : layout.sources) {
-    if (!layout.dry_ends.empty() || source.missing.value_or(0) == 0) continue;
+    if (layout.ranks_dry_marks() || source.missing.value_or(0) == 0) continue;
     const std::set<std::string> made = made_from(source, layout);
     bool matters = false;
     for (const Field* field : fields) {
@@ -66,7 +68,39 @@ std::string about_dry_marks(const std::vector<const Field*>& fields, const Layou
       fmt::join(marks, ", "), fmt::join(names, ", "));
 }
 
+std::string about_doubtful_ends(const std::vector<const Field*>& fields, const Weights& weights) {
+  std::vector<std::string> names;
+  for (const Field* field : fields) {
+    if (std::ranges::count(weights.with_doubtful_ends, field->name)) names.push_back(field->name);
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "The return levels and rates of {} rest on a guess at which end of the values is the "
+      "dangerous one. Give each of them low_is_worse = true or false, and then `quorra reweight`.",
+      fmt::join(names, ", "));
+}
+
 }  // namespace
+
+std::string about_old_dry_rule(const Layout& layout, const std::vector<std::string>& fields) {
+  if (!layout.dry_marks.empty()) return "";
+  std::set<std::string> names;
+  for (const Source& source : layout.sources) {
+    const bool ends_with_fill = source.fill_value && source.rule.after_end == source.fill_value &&
+                                source.fill_value != source.missing;
+    if (ends_with_fill || (!layout.dry_ends.empty() && differs_by_old_rule(layout, source)))
+      names.merge(made_from(source, layout));
+  }
+  std::erase_if(names, [&](const std::string& name) {
+    return fields.empty() ? std::ranges::count(layout.fields, name, &Field::name) == 0
+                          : std::ranges::count(fields, name) == 0;
+  });
+  if (names.empty()) return "";
+  return fmt::format(
+      "An earlier release began this study, so it keeps that release's rule for dry ground. The "
+      "maps of {} may be wrong wherever a run was dry. Only a new study mends them.",
+      fmt::join(names, ", "));
+}
 
 std::string caveats(const Layout& layout, const Weights& weights,
                     const std::vector<std::string>& fields) {
@@ -74,8 +108,9 @@ std::string caveats(const Layout& layout, const Weights& weights,
   for (const Field& field : layout.fields) {
     if (fields.empty() || std::ranges::count(fields, field.name)) chosen.push_back(&field);
   }
-  std::vector<std::string> all = {about_withdrawn_runs(chosen, weights),
-                                  about_dry_marks(chosen, layout)};
+  std::vector<std::string> all = {
+      about_withdrawn_runs(chosen, weights), about_dry_marks(chosen, layout),
+      about_old_dry_rule(layout, fields), about_doubtful_ends(chosen, weights)};
   std::erase(all, "");
   return fmt::to_string(fmt::join(all, " "));
 }

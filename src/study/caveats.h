@@ -14,4 +14,7 @@ namespace quorra::study {
 std::string caveats(const Layout& layout, const Weights& weights,
                     const std::vector<std::string>& fields = {});
 
+// The part of those that names what a study of release 0.5.0 or 0.6.0 computes by the old rule.
+std::string about_old_dry_rule(const Layout& layout, const std::vector<std::string>& fields);
+
 }  // namespace quorra::study

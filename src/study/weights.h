@@ -21,6 +21,8 @@ struct Weights {
   QUORRA_FIELDS(sets, rates, fields, return_periods, withdrawn, low_is_worse)
   std::vector<uint32_t> strata;  // empty, or a number for each of the table's runs
   std::string digest = "none";   // of those
+  // Those with return levels whose worse end is only a guess. Only earlier releases began so.
+  std::vector<std::string> with_doubtful_ends;
   bool in_design_table = false;
 
   bool empty() const { return sets.empty() && withdrawn.empty(); }

@@ -108,6 +108,27 @@ def test_the_feed_computes_nothing_from_a_dry_mark(study: Study) -> None:
     assert study.read("q_max").ravel().tolist() == [5, -9999]
 
 
+@pytest.mark.parametrize("mark", [-9999, 9999])
+def test_the_feed_follows_the_rule_for_dry_ground(study: Study, mark: int) -> None:
+    file = write_netcdf(study.made("out.nc"), {"h": ("time cell", [[13.0, mark]], {})})
+    keys = f"{SMALL}[fields.depth]\nmissing = {mark}\n"
+    assert study.feed(keys, [file], "depth=out.nc:=max(h - 10, 0)"), study.said
+    assert study.read("depth_max").ravel().tolist() == [3, 0]
+
+
+@pytest.mark.parametrize("fill, right", [(None, None), (-1, [2, -1]), (-9999, [2, -0.25])])
+def test_the_feed_asks_whether_a_small_mark_in_a_file_is_dry_ground(
+    study: Study, fill: int | None, right: list[float] | None
+) -> None:
+    file = write_netcdf(study.made("out.nc"), {"t": ("time cell", [[8.0, -1]], {})})
+    keys = f"{SMALL}[fields.arrival]\nmissing = -1\n" + (f"fill_value = {fill}\n" if fill else "")
+    assert study.feed(keys, [file], "arrival=out.nc:=t / 4") == bool(fill), study.said
+    if fill:
+        assert study.read("arrival_max").ravel().tolist() == right
+    else:
+        assert "fill_value = -1" in study.said
+
+
 def test_dry_ground_falls_in_no_class_by_default(study: Study) -> None:
     wanted = {
         "where(h * (v + 0.5) < 0.75, 1, where(h * (v + 0.5) < 2, 2, 3))": [2, -9999],

@@ -72,15 +72,19 @@ def test_other_names_say_that_early_is_worse(make_cluster: MakeCluster, name: st
         ("front", {"units": "h"}, True),
         ("t_wet", {"low_is_worse": True}, False),
         ("t_wet", {"low_is_worse": False}, False),
-        ("t_water", {"units": "K"}, False),
-        ("duration", {"units": "h"}, False),
+        ("t_water", {"units": "K"}, True),
+        ("duration", {"units": "h"}, True),
+        ("arrival_time", {}, False),
+        ("max_depth", {}, False),
+        ("groundwater_depth", {}, True),
     ],
 )
-def test_a_weighted_time_must_say_whether_it_is_an_arrival(
+def test_a_field_with_return_levels_must_say_which_end_is_worse(
     make_cluster: MakeCluster, name: str, keys: dict[str, Any], is_asked: bool
 ) -> None:
     study = {"steps": 1, "fields": {name: {"keep_values": True, **keys}}, "runs": {"count": 1}}
-    cluster = make_cluster(study | {"weights": {"table": "rates.csv", "columns": ["rate"]}})
+    rates = {"weights": {"table": "rates.csv", "columns": ["rate"]}, "return_periods": [10]}
+    cluster = make_cluster(study | rates)
     (cluster.home / "rates.csv").write_text(csv({"rate": [0.01]}))
     plan = subprocess.run([QUORRA, "plan", cluster.study_file], capture_output=True, text=True)
     assert (plan.returncode != 0) == ("low_is_worse" in plan.stderr) == is_asked, plan.stderr

@@ -14,10 +14,9 @@ import numpy as np
 import pytest
 import xarray
 
-import quorra
 from support.browser import Browser
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, private_network, wait_until
-from support.given_values import ONE_RANK, csv, saved, send_runs
+from support.given_values import saved, send_runs
 from support.studies import check_live, play, synthetic_study
 from support.viewer import page_link
 from system.test_continued_inputs import study_of as continued_study
@@ -74,24 +73,6 @@ def test_a_host_that_is_off_keeps_its_old_maps_until_it_starts(make_cluster: Mak
     second.quorra("server", *there, *no_nodes)
     wait_until(is_renewed, "new maps")
     assert saved(second).depth_max.max() == 1
-
-
-@pytest.mark.parametrize("keys, level", [({}, 4), ({"low_is_worse": True}, 1)])
-def test_a_field_of_an_unusual_name_has_its_highest_values_as_return_levels(
-    make_cluster: MakeCluster, keys: dict[str, bool], level: int
-) -> None:
-    """hazard-maps.md, "Variables"."""
-    study = {"cells": 1, "steps": 1, "return_periods": [100], "runs": {"count": 4}}
-    fields = {"clearance": {"keep_values": True, **keys}}
-    weights = {"table": "rates.csv", "columns": ["rate"]}
-    cluster = make_cluster(study | ONE_RANK | {"fields": fields, "weights": weights})
-    (cluster.home / "rates.csv").write_text(csv({"rate": [0.01] * 4}))
-    cluster.up()
-    for run in range(4):
-        with quorra.attach([0], dir=cluster.dir, run=run) as writer:
-            writer.send("clearance", 0, [run + 1.0])
-    with quorra.open(cluster.dir) as maps:
-        assert maps.clearance_level.values.item() == level
 
 
 # ---- solver-files.md ----

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+import xarray
 
 import quorra
 from stored import marked
@@ -54,7 +55,13 @@ def test_dry_ground_that_is_said_to_be_lowest_is_below_values_that_are_under_its
         ({"x": {"missing": -9999, "units": "m"}}, False),
         ({"x": {"missing": -9999}, "y": PEAK}, False),
         ({"x": {"missing": 9999}, "y": PEAK}, False),
-        ({"x_level": {"missing": 9999}, "stage": {"missing": -1}}, False),
+        ({"water_level": {"missing": 9999}, "stage": {"missing": -1}}, False),
+        ({"crest_above_level": {"missing": 9999}}, True),
+        ({"freeboard": {"missing": -9999, "units": "m"}}, True),
+        (
+            {"depth": {}, "stage": {"expression": "sqrt(1 - depth^2) * depth", "missing": 9999}},
+            True,
+        ),
         ({"x": {"missing": 9999, "keep": False}, "y": {"expression": "2 * x"}}, True),
         ({"x": {"missing": -1, "units": "h", "keep": False}, "y": {"expression": "2 * x"}}, True),
         (
@@ -89,3 +96,34 @@ def test_a_stored_study_says_so_if_its_mark_counts_as_a_number(
         said.append((cluster.dir / "report.txt").read_text())
     words = "(missing = 9999 in depth) counts as a number. The maps of depth, flooded, twice "
     assert [words in " ".join(one.split()) for one in said] == [stored_as == 10] * 4, said
+
+
+def test_a_study_of_0_6_0_keeps_its_rule_and_says_which_maps_that_spoils(tmp_path: Path) -> None:
+    """Its second run sends what its first did, and so must get the same values."""
+    archive = ROOT / "tests/stored/marked-12.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)
+    stored = xarray.load_dataset(tmp_path / "served.nc")
+    with Cluster(tmp_path, marked.WITH_EXPRESSIONS) as cluster:
+        cluster.environment["QUORRA_ORIGINAL"] = str(cluster.dir)
+        said = [cluster.quorra("up", cluster.study_file).stderr]
+        opened = quorra.open(cluster.dir).load()
+        for name in stored.data_vars.keys() & opened.data_vars.keys():
+            np.testing.assert_array_equal(opened[name], stored[name], str(name))
+        marked.send(cluster, 1)
+        maps = quorra.open(cluster.dir).load()
+        for name in marked.WITH_EXPRESSIONS["fields"]:
+            for suffix in "_min", "_max":
+                np.testing.assert_array_equal(maps[name + suffix], stored[name + suffix], name)
+        assert maps.on_hill_max.values.ravel().tolist() == [1, 1]
+
+        said.append(maps.attrs["warning"])
+        (cluster.dir / "report.txt").write_text("1 of 2 runs counted, as `quorra run` left it")
+        cluster.quorra("export")
+        said += [saved(cluster).attrs["warning"], (cluster.dir / "report.txt").read_text()]
+        words = "rule for dry ground. The maps of crest_above_level, on_hill may be wrong"
+        assert all(words in " ".join(one.split()) for one in said), said
+
+        asked = quorra.ask(cluster.dir, expressions={"again": "depth + 20 > 10"})
+        assert asked.again_max.values.ravel().tolist() == [1, 0] and "warning" not in asked.attrs
+        with pytest.warns(UserWarning, match="The maps of on_hill may be wrong"):
+            quorra.ask(cluster.dir, totals={"cells": "on_hill"})

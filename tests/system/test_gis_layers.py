@@ -157,6 +157,7 @@ def test_each_run_has_its_worst_cell_and_its_total_at_each_feature(
         at=cluster.home / "buildings.gpkg",
         totals={"sum": field},
         fields=[field, "sum"],
+        low_is_worse={field: False},
         each_run=True,
     ).squeeze("step")
     assert answer.feature.values.tolist() == list(FEATURES)

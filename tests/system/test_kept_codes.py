@@ -22,7 +22,7 @@ RATES = {"today": np.geomspace(0.01, 1e-4, RUNS), "wetter": np.geomspace(1e-4, 0
 
 def twins(changes: dict[str, Any], **keys: Any) -> dict[str, Any]:
     both = {"keep_values": True, "thresholds": [0.5], "gauges": [GAUGE], **keys}
-    fields = {"depth": both | {"absolute_error": ERROR}, "exact": both}
+    fields = {"depth": both | {"absolute_error": ERROR}, "exact": both | {"low_is_worse": False}}
     usual = {"cells": CELLS, "steps": STEPS, "fields": fields, "runs": {"count": RUNS}}
     return merged(usual | {"server": {"checkpoint_log_ratio": 0.05}}, changes)
 

@@ -44,7 +44,7 @@ def study(make_cluster: MakeCluster) -> Cluster:
         "arrival": {**kept, "derive": "arrival_time", "above": 0},
         "ebb": {**kept, "derive": "lowest", "compare_with": "now"},
         "drop": {"expression": "-depth", "keep": False},
-        "mirror": {**kept, "derive": "peak", "from": "drop"},
+        "mirror": {**kept, "derive": "peak", "from": "drop", "low_is_worse": False},
     }
     cluster = make_cluster(
         {

@@ -46,7 +46,7 @@ def begin(make_cluster: MakeCluster, mark: dict[str, Any]) -> Cluster:
         "scenarios": {"old": {"levee": 0}, "new": {"levee": 1}},
         "weights": {"table": "rates.csv", "columns": ["rate"]},
         "fields": {
-            "eta": {"units": "m", **kept, **mark},
+            "eta": {"units": "m", "low_is_worse": False, **kept, **mark},
             "streamed": {"units": "m", "sensitivity": ["x00"], "weighted": False, **mark},
         },
         "runs": {"count": 2 * DRAWS},

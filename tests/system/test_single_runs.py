@@ -104,6 +104,18 @@ def test_the_page_names_the_run_under_the_pointer(cluster: Cluster, page: Any) -
         assert reading.text.startswith(f"run {PEAK[:, reading.cell].argmax()}\n")
 
 
+def test_the_page_names_no_run_where_the_water_never_comes(
+    make_cluster: MakeCluster, page: Any
+) -> None:
+    arrival = {"derive": "arrival_time", "from": "depth", "above": 0, "keep_values": True}
+    study = {"cells": 2, "steps": 2, "time": {"step": 1}, "mesh": {"shape": [2, 1]}}
+    cluster = make_cluster(study | {"fields": {"depth": {}, "arrival": arrival}}).up()
+    send_runs(cluster, np.array([[[1, 0], [1, 0]], [[0, 0], [1, 0]]], float))
+    page.open(page_link(cluster) + "#field=arrival&quantity=maxRun")
+    said = [page.point_at(across, 0.5).text.partition("\n")[0] for across in (0.25, 0.75)]
+    assert said == ["run 1", "never"]
+
+
 def test_the_nearest_run_is_numpys(cluster: Cluster) -> None:
     right = distances(PEAK, percentile(PEAK, 95))
     answer = quorra.ask(cluster.dir, nearest="peak_p95", fields="peak")

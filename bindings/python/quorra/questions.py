@@ -40,12 +40,13 @@ def ask(
     nearest: str = "",
     saltelli: bool = False,
     annual_maxima: str = "",
+    low_is_worse: Mapping[str, bool] = {},
 ) -> xarray.Dataset:
     """Works out new maps, totals or figures for features, from the runs' kept values.
 
     `study` is the directory of a study, running or stopped. The other arguments are the options of
     `quorra export` (docs/guide/questions.md). A value of `data` may also be an array by cell id,
-    and `gauges` is like {"bridge": (452310, 206442)}.
+    and `gauges` is like {"bridge": (452310, 206442)}. `low_is_worse` is like {"freeboard": True}.
 
     The result has the variables that quorra.open gives a field, and `run` has the runs that meet
     `where`. With `at` or `gauges`, `feature` takes the place of `cell`.
@@ -73,6 +74,8 @@ def ask(
             "nearest": nearest,
             "annual-maxima": annual_maxima,
             "add-up": add_up,
+            "low-is-worse": [name for name, is_low in low_is_worse.items() if is_low],
+            "high-is-worse": [name for name, is_low in low_is_worse.items() if not is_low],
             "field": fields,
             "percentile": percentiles,
             "exceed": thresholds,

@@ -402,6 +402,9 @@ void choose_fields(TomlTable fields, Study& study) {
     }
     weights.fields.push_back(field.name);
     if (field.low_is_worse) weights.low_is_worse.push_back(field.name);
+    const WorseEnd taken = field.low_is_worse ? WorseEnd::kLow : WorseEnd::kHigh;
+    if (!weights.return_periods.empty() && field.worse_end != taken)
+      weights.with_doubtful_ends.push_back(field.name);
   }
   for (const Field& field : study.fields) {
     const auto extends = [&](const std::string& stem) {

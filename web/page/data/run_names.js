@@ -7,10 +7,12 @@ const NAMED = 6;
 export function nameCommonestRuns(readings) {
   const counts = new Map();
   for (const run of readings[0].values)
-    if (!Number.isNaN(run)) counts.set(run, (counts.get(run) ?? 0) + 1);
+    if (Number.isFinite(run)) counts.set(run, (counts.get(run) ?? 0) + 1);
   const commonest = [...counts].sort(([a, ofA], [b, ofB]) => ofB - ofA || a - b).slice(0, NAMED);
   const places = new Map(commonest.map(([run], place) => [run, place]));
   for (const { values } of readings)
-    values.forEach((run, i) => Number.isNaN(run) || (values[i] = places.get(run) ?? places.size));
+    values.forEach(
+      (run, i) => Number.isFinite(run) && (values[i] = places.get(run) ?? places.size),
+    );
   return [...commonest.map(([run]) => `run ${run}`), "another run"];
 }

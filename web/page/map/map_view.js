@@ -150,6 +150,7 @@ function describe(reading, frame) {
   const meaning = scale.kinds[reading.kind]?.(frame);
   if (meaning) return `${name}\n${meaning}`;
   if (name && hasDryMark(field) && Number.isNaN(reading.value)) return name;
+  if (quantity.ofRuns && reading.value === Infinity) return "never";
   if (quantity.ofRuns && !Number.isNaN(reading.value))
     return `run ${reading.layers[0][reading.pixel]}`;
   const isLower = quantity.isLowerBound ?? (quantity.option === "rates" && field.low_is_worse);

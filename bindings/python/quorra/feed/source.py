@@ -115,6 +115,8 @@ class Source:
         # `missing` is outside the results, but an array may really have it, as a bed at -1 does.
         mark = field.get("dry_mark", 0)
         self._mark = None if -999 < mark < 9999 else mark
+        self._has_dry_side: bool = field.get("has_dry_side", False)
+        self._small_mark = mark if self._mark is None and "fill_value" not in field else None
         self._newest: list[Any] = []
         self._seen = 0
         self._starts: set[float] = set()  # from which its files' times have counted
@@ -319,17 +321,36 @@ class Source:
                 "it, so its values would be misplaced.\n  Name an array of their ids with --ids."
             )
 
+    def _check_is_no_mark(self, values: Any) -> None:
+        """A value that just happens to be a small mark is rare."""
+        if (
+            self._small_mark is None
+            or holds(values, [self._small_mark]).sum() <= values.size / 1000
+        ):
+            return
+        raise BadInput(
+            f"the arrays of {self.field} are often {self._small_mark:g}, which may be a real value "
+            f"or may stand for dry ground.\n  If it is dry, give the field fill_value = "
+            f"{self._small_mark:g}. If it is real, give it a fill_value that the files never have."
+        )
+
     def _combined(self, arrays: tuple[Step, ...]) -> Any:
         values = arrays[0].values
         if self._norm or self._formula:
             parts = np.ma.vstack([one.values.reshape(len(values), -1).T for one in arrays])
             missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
             known = np.where(missing, 0, parts.data)
-            if self._formula:
+            if self._has_dry_side:
+                self._check_is_no_mark(known)
+            marked = holds(known, [self._mark])
+            if self._formula and self._has_dry_side:  # the library then knows dry ground
+                inputs = np.where(marked, self._formula["dry"], known.astype(float))
+                values, marked = formula.evaluate(self._formula, inputs), np.zeros_like(marked)
+            elif self._formula:
                 values = formula.evaluate(self._formula, known)
             else:
                 values = np.sqrt(sum(np.square(known, dtype=float)))
-            marked = holds(known, [self._mark])  # unless the result is another array, as max's is
+            # Otherwise it is dry, unless the result is another array, as max's is.
             missing |= marked & ~((known == values) & np.logical_not(marked)).any(axis=0)
             diverged = np.isinf(known).any(axis=0)  # whatever the other arrays have there
             values = np.where(diverged, np.inf, values)

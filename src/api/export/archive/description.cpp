@@ -81,7 +81,7 @@ json description_of(const Contents& contents) {
               {"scenarios", study.design.scenarios},
               {"weights", study.weights},
               {"estimator", contents.layout.estimator.kind},
-              {"ranks_dry_marks", !contents.layout.dry_ends.empty()},
+              {"ranks_dry_marks", contents.layout.ranks_dry_marks()},
               {"strata", study.weights.strata},
               {"vector", study.vector},
               {"has_total_indices", contents.has_total_indices},

@@ -206,7 +206,8 @@ void Answer::describe(Contents& contents) const {
   const Question& question = options_.question;
   for (const auto& [name, texts] : {std::pair("expressions", question.expressions),
                                     {"totals", question.totals},
-                                    {"data", question.data}})
+                                    {"data", question.data},
+                                    {"worst_values", asked_.worst_ends}})
     contents.question.emplace_back(name, fmt::to_string(fmt::join(texts, "; ")));
   contents.question.emplace_back("at", question.at.filename());
   std::vector<std::string> notes = asked_.notes;

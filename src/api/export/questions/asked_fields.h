@@ -52,7 +52,8 @@ struct AskedStudy {
   std::optional<Features> features;
   uint32_t place_of_features = 0;  // in `study`
   std::map<std::string, study::CellMeasure> cell_data;
-  std::vector<std::string> notes;  // for the answer's warning
+  std::vector<std::string> worst_ends;  // such as "load: highest", wherever the answer needs one
+  std::vector<std::string> notes;       // for the answer's warning
 };
 
 // Whether the options need an AskedStudy. A table of the study's own totals does too.

@@ -16,6 +16,7 @@ struct Question {
   std::filesystem::path at;
   std::string layer, id;  // of that file; empty: its only layer, and the usual column
   std::vector<std::string> add_up;
+  std::vector<std::string> low_is_worse, high_is_worse;
   bool which_run = false;
   std::string nearest;
   bool saltelli = false;

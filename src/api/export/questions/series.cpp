@@ -287,7 +287,7 @@ SeriesMaker::SeriesMaker(const AskedField& asked, const study::Layout& layout, c
           (is_narrow ? bin_finder<float> : bin_finder<double>)(study::binned_spec(layout, field));
     }
     // A study that began by computing with its marks as numbers goes on so.
-    if (!absence.mark || layout.dry_ends.empty()) continue;
+    if (!absence.mark || !layout.ranks_dry_marks()) continue;
     marks_.of_inputs.resize(asked.operands.size());
     marks_.of_inputs[k] = study::DryMark{*absence.mark, absence.stored_mark.value()};
   }
