@@ -1,5 +1,7 @@
 # The inputs of a continued run
 
+[One directory for a run](one-directory-for-a-run.md) has replaced this design.
+
 ## The problem
 
 Each job of a continued run got fresh inputs. A script that edits its deck only in the first job then [gave a wrong map](bugs/a-later-job-gets-an-unprepared-input.md): 12, 12, 1, 1 where all should be 12.

@@ -138,6 +138,7 @@ Replayed replay(const study::StudyDirectory& original, const study::Study& study
                                        work_dirs.has_paused(id)) &&
                                       work_dirs.may_continue(id);
     if (goes_on) {
+      if (!status.lost_a_node) work_dirs.note_end(id);
       work_dirs.release(id, false);
       say(lacked ? fmt::format("It starts again, since {}.", *lacked)
                  : "It goes on in another job.");

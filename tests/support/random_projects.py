@@ -9,17 +9,21 @@ what it read. Its mode says what it may use, and what the study file names:
 - beside: it lies beside the study file, and reaches everything from its own path;
 - unpack: it begins with `cp -r case/* .`, and then uses those copies;
 - leftovers: it may use its own output, if a trial has left that.
+
+In the mode CONTINUED it is like `named`, but takes several jobs, each of which sends one step.
 """
 
+import contextlib
 import os
 import random
 import shutil
 import subprocess
 import sys
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 MODES = ["any", "named", "dot", "beside", "unpack", "leftovers"]
+CONTINUED = "continued"
 INFLOWS = [101, 102, 103]
 HOME = "lab/team/project"
 
@@ -46,11 +50,54 @@ READS = [
 WRITES = ["echo $q > {file}", "echo $q >> {file}", 'sed -i "s/^/$q/" "$(realpath {file})"']
 RESUMES = ["[ -f state ] || echo $q > state", "echo $q >> state", "echo $q > state"]
 
+SEND_ONE_STEP = """import os, pathlib, sys
+checkpoint = pathlib.Path(os.environ["QUORRA_RESTART_DIR"], "job")
+job = int(checkpoint.read_text()) if checkpoint.exists() else 0
+if "QUORRA_RUN" not in os.environ:
+    checkpoint.write_text(str(job + 1))
+    sys.exit(print("value", sys.argv[1]))
+import quorra
+with quorra.attach([0, 1]) as run:
+    if job:
+        run.resume(job)
+    run.send("depth", job, [float(sys.argv[1])] * 2)
+    if job + 1 < int(os.environ["JOBS"]):
+        run.save(job + 1)
+        checkpoint.write_text(str(job + 1))
+        endings = dict(enumerate(os.environ["ENDINGS"].split(), 1))
+        ending = endings.get(int(os.environ["QUORRA_ATTEMPT"]))
+        if ending == "lost" and os.environ["QUORRA_RUN"] == "0":
+            # As if on another machine: no launcher sees it end, and its mark is not this one's.
+            for presence in checkpoint.parent.parent.glob(".jobs/[0-9]*"):
+                (presence / "elsewhere").touch()
+            watcher = pathlib.Path(f"/proc/{os.getsid(0)}/stat").read_text()
+            os.kill(int(watcher.rpartition(")")[2].split()[1]), 9)
+        if ending in ("killed", "lost"):
+            os.killpg(0, 9)
+        sys.exit(75)
+"""
+# What a job may do to the files that the next one finds. `own` is also read by each.
+BETWEEN_JOBS = [
+    "printf 'own: %s\\n\\tcat $< >$@\\n' {file} | make -sf - && echo $q >> own",
+    "cat {file} > same; tr 0-8 1-9 < {file} > other; touch -r {file} other; cp -p other {file}",
+    "rm -f *.log",
+    '[ -f "$R/path" ] || realpath {file} > "$R/path"; echo $q >> "$(cat "$R/path")"',
+    '[ -f deck ] || echo "$PWD/own" > deck; echo $q >> "$(cat deck)"',
+    "[ -L own ] || ln -sf $(realpath {file}) own",
+    "rm -f {file}",
+    "[ -x {file} ] && echo runs >> own; chmod +x {file}",
+    "[ -d out ] || mkdir out; echo $q >> out/state; cat out/state >> own",
+    "[ -d fixed ] || {{ mkdir fixed; echo $q > fixed/own; chmod 555 fixed; }}; ls fixed >> own",
+    "ln -f $(realpath {file}) hard; echo $q >> hard",
+    "[ ! -f hard ] || echo $job >> hard",
+]
+
 
 def make(seed: int, mode: str, top: Path) -> tuple[dict[str, Any], list[str]]:
     """Returns the keys of [runs], and the files that have a placeholder."""
     pick = random.Random(seed)
     home = top / HOME
+    is_continued, mode = mode == CONTINUED, mode.replace(CONTINUED, "named")
     pool = ["case", "case/0", "forcing", "common", ".cache", "../shelf", "../../data", "bulk"]
     folders = [".", "case", *pick.sample(pool[1:], 4)]
     files = []
@@ -119,7 +166,14 @@ def make(seed: int, mode: str, top: Path) -> tuple[dict[str, Any], list[str]]:
     reads = (
         ["cat state"] if mode == "leftovers" else [line(READS) for _ in range(pick.randint(1, 3))]
     )
-    (top / "send.py").write_text(SEND)
+    if is_continued:
+        when = ["true", "true", "[ $job = 0 ]", "[ $job = 1 ]"]
+        steps = [line(BETWEEN_JOBS) for _ in range(pick.randint(2, 5))]
+        writes = [f"if {pick.choice(when)}; then {one}; fi" for one in writes + steps]
+        writes.insert(0, 'R=$QUORRA_RESTART_DIR; job=$(cat "$R/job" || echo 0)')
+        writes.append(f"echo $job >> {spelt('case')}/result-$q.csv")
+        reads.append("cat own")
+    (top / "send.py").write_text(SEND_ONE_STEP if is_continued else SEND)
     (home / script).parent.mkdir(exist_ok=True)
     (home / script).write_text(
         "\n".join(
@@ -141,7 +195,8 @@ def by_hand(lab: Path, command: list[str], inflow: int) -> float:
     return float(done.stdout.split()[-1])
 
 
-def in_a_copy(top: Path, command: list[str], filled: list[str], inflow: int) -> float:
+@contextlib.contextmanager
+def private_copy(top: Path, filled: list[str], inflow: int) -> Iterator[Path]:
     copy = top / "copy"
     copy.mkdir()
     subprocess.run(["cp", "-a", top / "lab", copy], check=True)
@@ -153,6 +208,21 @@ def in_a_copy(top: Path, command: list[str], filled: list[str], inflow: int) -> 
     for name in filled:
         (copy / HOME / name).write_text(f"{inflow}\n")
     try:
-        return by_hand(copy, command, inflow)
+        yield copy
     finally:
+        subprocess.run(["chmod", "-R", "u+w", copy], check=True)
         shutil.rmtree(copy)
+
+
+def in_a_copy(top: Path, command: list[str], filled: list[str], inflow: int) -> float:
+    with private_copy(top, filled, inflow) as copy:
+        return by_hand(copy, command, inflow)
+
+
+def jobs_in_a_copy(
+    top: Path, command: list[str], filled: list[str], inflow: int, jobs: int
+) -> list[float]:
+    with private_copy(top, filled, inflow) as copy:
+        (restart_dir := copy / "restart").mkdir()
+        command = ["env", f"QUORRA_RESTART_DIR={restart_dir}", *command]
+        return [by_hand(copy, command, inflow) for _ in range(jobs)]

@@ -5,6 +5,7 @@ QUORRA_PROJECT_SEEDS=FIRST:END tries other projects. See journal/work-directorie
 
 import json
 import os
+import random
 import re
 import subprocess
 import sys
@@ -15,7 +16,16 @@ import pytest
 
 from support.cluster import Cluster, MakeCluster
 from support.given_values import ONE_RANK, play_ids, saved
-from support.random_projects import HOME, INFLOWS, MODES, by_hand, in_a_copy, make
+from support.random_projects import (
+    CONTINUED,
+    HOME,
+    INFLOWS,
+    MODES,
+    by_hand,
+    in_a_copy,
+    jobs_in_a_copy,
+    make,
+)
 from support.templated import inflows, templated_study
 from system.test_work_dirs import WAITS, assert_each_run_sent_its_number, study_of, wait_for_all
 
@@ -59,6 +69,38 @@ def test_a_random_project_is_right_at_once_or_after_one_edit(
             cluster.run()
         assert saved(cluster)["depth_values"].sortby("run")[:, 0, 0].values.tolist() == wanted
     assert {one: one.read_bytes() for one in files} == files
+
+
+@pytest.mark.parametrize("part", range(3))
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_random_project_that_takes_several_jobs_is_right(
+    tmp_path: Path, seed: int, part: int
+) -> None:
+    pick = random.Random(seed := 3 * seed + part)
+    runs, filled = make(seed, CONTINUED, tmp_path)
+    jobs, inflows = pick.randint(2, 4), INFLOWS[:2]
+    endings = pick.sample(["asks", "asks", "asks", "killed", "killed", "lost"], jobs - 1)
+    wanted = [jobs_in_a_copy(tmp_path, runs["command"], filled, one, jobs) for one in inflows]
+    files = {one: one.read_bytes() for one in (tmp_path / "lab").rglob("*.txt") if one.is_file()}
+    (tmp_path / HOME / "cases.csv").write_text("\n".join(map(str, ["inflow", *inflows])))
+    runs |= {"count": 2, "continue_codes": [75], "continued_inputs": "kept", "max_attempts": 4}
+    study = {
+        "cells": 2,
+        "steps": jobs,
+        "fields": {"depth": {"keep_values": True}},
+        "design": {"table": "cases.csv"},
+        "runs": runs | {"environment": {"JOBS": str(jobs), "ENDINGS": " ".join(endings)}},
+    }
+    with Cluster(tmp_path / HOME, study | ONE_RANK) as cluster:
+        cluster.dir = tmp_path / "study"
+        if (first := cluster.run(check=False)).returncode != 0:
+            cluster.revise({"runs": {"links": advised_links(first.stdout + first.stderr)}})
+            cluster.run()
+        assert saved(cluster)["depth_values"].sortby("run")[:, :, 0].values.tolist() == wanted
+    assert {one: one.read_bytes() for one in files} == files
+    for inflow in inflows if "case" not in runs["templates"] else ():
+        result = tmp_path / HOME / f"case/result-{inflow}.csv"
+        assert result.read_text().split() == [str(job) for job in range(jobs)]
 
 
 def test_unnamed_inputs_cost_one_edit_even_after_runs_have_counted(

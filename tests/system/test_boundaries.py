@@ -19,7 +19,6 @@ from support.cluster import TIMEOUT_S, Cluster, MakeCluster, private_network, wa
 from support.given_values import saved, send_runs
 from support.studies import check_live, play, synthetic_study
 from support.viewer import page_link
-from system.test_continued_inputs import study_of as continued_study
 from system.test_feed_every_way import SECONDS, STUDY
 from system.test_feed_preview import preview
 from system.test_feed_units import takes
@@ -205,17 +204,6 @@ def test_a_walk_is_taken_for_yours_while_you_are_busy_in_the_directory(
             ending.callback(shell.kill)
             assert running.wait(TIMEOUT_S) == 0
     assert sent(cluster) == [0]
-
-
-@pytest.mark.parametrize("rule, depths", [("checked", [12, 1, 1]), ("kept", [12, 12, 12])])
-def test_a_job_that_makes_a_file_again_has_the_earlier_one_only_if_inputs_are_kept(
-    make_cluster: MakeCluster, rule: str, depths: list[int]
-) -> None:
-    """long-runs.md, "The inputs of later jobs"."""
-    prepare = "edit('state', str(first_in('state', 'beside') if step else 12))"
-    cluster = continued_study(make_cluster, prepare, "first_in('state')", continued_inputs=rule)
-    cluster.run()
-    assert saved(cluster)["depth_max"].values[:, 0].tolist() == depths
 
 
 RAISES_A_LEVEE_UNSEEN = """

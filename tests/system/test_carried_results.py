@@ -164,10 +164,11 @@ SCALES = "(case / 'inflows/a').write_text((case / 'inflows/a').read_text() + '0'
         pytest.param("case", "True", SCALES, 12, id="changed by each job"),
     ],
 )
-def test_what_was_prepared_beside_an_altered_input_is_prepared_afresh(
+def test_a_case_is_altered_once_whether_it_is_kept_or_prepared_afresh(
     make_cluster: MakeCluster, folder: str, condition: str, alteration: str, inflow: int
 ) -> None:
     runs = {"count": 1, "continue_codes": [75], "command": [sys.executable, "solver.py", folder]}
+    runs["continued_inputs"] = "kept" if condition == ONCE else "fresh"
     cluster = make_cluster({"cells": 4, "runs": runs} | ONE_RANK)
     (cluster.home / "results").mkdir()
     (inflows := cluster.home / folder / "inflows").mkdir(parents=True)

@@ -1,5 +1,6 @@
-"""A later job of a run has the inputs that its first job prepared, or the study asks what to do."""
+"""A run's jobs work in one directory. If that matters, the study asks what a later one finds."""
 
+import shutil
 import sys
 from typing import Any
 
@@ -90,7 +91,7 @@ def assert_asks(cluster: Cluster, name: str, answer: str) -> None:
     done = cluster.run(check=False)
     said = " ".join((done.stdout + done.stderr).split())
     assert done.returncode != 0 and "0 of 1 runs counted" in said
-    assert f"did not leave {name} as" in said and f'continued_inputs = "{answer}"' in said
+    assert f"changed or removed {name}." in said and f'continued_inputs = "{answer}"' in said
     cluster.revise({"runs": {"continued_inputs": answer}})
     assert_whole(cluster)
 
@@ -109,9 +110,23 @@ def test_so_is_an_edit_whose_marker_lies_in_another_folder(make_cluster: MakeClu
     assert_asks(study_of(make_cluster, prepare, "first_in('case/deck')"), "case/deck", "kept")
 
 
-def test_the_last_job_is_checked_before_its_run_counts(make_cluster: MakeCluster) -> None:
-    cluster = study_of(make_cluster, "if step < 2: edit('beside', '12')", "first_in('beside')")
-    assert_asks(cluster, "beside", "kept")
+def test_so_is_an_edit_that_keeps_the_size_and_the_time(make_cluster: MakeCluster) -> None:
+    prepare = (
+        "if step == 0: old = os.stat('beside'); Path('beside').write_text('12'); "
+        "os.utime('beside', ns=(old.st_atime_ns, old.st_mtime_ns))"
+    )
+    assert_asks(study_of(make_cluster, prepare, "first_in('beside')"), "beside", "kept")
+
+
+def test_the_question_costs_no_work(make_cluster: MakeCluster) -> None:
+    prepare = "print('step', step, flush=True)\nif step == 0: edit('beside', '12')"
+    assert_asks(cluster := study_of(make_cluster, prepare, "first_in('beside')"), "beside", "kept")
+    logs = sorted(log.read_text() for log in cluster.dir.glob("runs/0/*/solver.log"))
+    assert [log.splitlines()[0] for log in logs] == ["step 0", "step 1", "step 2"]
+
+
+def test_jobs_that_write_only_results_are_asked_nothing(make_cluster: MakeCluster) -> None:
+    assert_whole(study_of(make_cluster, "", "first_in('case/wet')"))
 
 
 def test_an_input_that_each_job_edits_in_its_own_way_may_be_declared_fresh(
@@ -121,27 +136,24 @@ def test_an_input_that_each_job_edits_in_its_own_way_may_be_declared_fresh(
     assert_asks(study_of(make_cluster, prepare, "first_in('case/deck')"), "case/deck", "fresh")
 
 
-def test_a_script_that_does_the_same_in_every_job_is_asked_nothing(
+def test_a_script_that_does_the_same_in_every_job_has_fresh_inputs_for_it(
     make_cluster: MakeCluster,
 ) -> None:
     prepare = "; ".join(one for one, _ in PREPARATIONS.values())
     prepare += "; edit('case/deck', f\"{first_in('case/deck')} {os.getcwd()}\")"
-    assert_whole(study_of(make_cluster, prepare, "first_in('case/deck')"))
+    assert_whole(study_of(make_cluster, prepare, "first_in('case/deck')", continued_inputs="fresh"))
 
 
-@pytest.mark.parametrize("keys, when", [({}, "True"), ({"continued_inputs": "kept"}, "step == 0")])
+@pytest.mark.parametrize("rule, when", [("fresh", "True"), ("kept", "step == 0")])
 def test_a_job_that_is_killed_before_it_has_prepared_costs_only_itself(
-    make_cluster: MakeCluster, keys: dict[str, str], when: str
+    make_cluster: MakeCluster, rule: str, when: str
 ) -> None:
     prepare = f"if attempt == 2: os.kill(os.getpid(), 9)\nif {when}: edit('case/deck', '12')"
-    cluster = study_of(make_cluster, prepare, "first_in('case/deck')", max_attempts=2, **keys)
+    cluster = study_of(
+        make_cluster, prepare, "first_in('case/deck')", max_attempts=2, continued_inputs=rule
+    )
     assert_whole(cluster)
     assert sorted(one.name for one in cluster.dir.glob("runs/0/[0-9]")) == list("1234")
-
-
-def test_a_log_of_the_preparation_may_differ_from_job_to_job(make_cluster: MakeCluster) -> None:
-    prepare = "edit('case/deck', '12'); edit('case/log.blockMesh', f'PID {os.getpid()} {step}')"
-    assert_whole(study_of(make_cluster, prepare, "first_in('case/deck')"))
 
 
 def after_attach(name: str, when: str = "step == 0") -> str:
@@ -160,15 +172,15 @@ def test_a_file_that_is_made_at_the_top_after_attach_reaches_every_later_job(
     make_cluster: MakeCluster, read: str
 ) -> None:
     prepare = "if attempt == 2: os.kill(os.getpid(), 9)"
-    assert_whole(study_of(make_cluster, prepare, read, max_attempts=2))
+    assert_whole(study_of(make_cluster, prepare, read, max_attempts=2, continued_inputs="kept"))
 
 
-@pytest.mark.parametrize("name", ["own/made", "form/made"])
-def test_one_that_is_made_in_a_folder_that_no_job_inherits_is_asked_about(
-    make_cluster: MakeCluster, name: str
+@pytest.mark.parametrize("name, asked", [("own/made", "own"), ("form/made", "form/made")])
+def test_one_that_is_made_in_a_folder_of_the_runs_own_is_asked_about(
+    make_cluster: MakeCluster, name: str, asked: str
 ) -> None:
-    prepare = "os.makedirs('own', exist_ok=True)"
-    assert_asks(study_of(make_cluster, prepare, after_attach(name)), name, "kept")
+    prepare = f"os.makedirs(os.path.dirname({name!r}), exist_ok=True)"
+    assert_asks(study_of(make_cluster, prepare, after_attach(name)), asked, "kept")
 
 
 def test_so_is_what_only_the_second_job_prepares(make_cluster: MakeCluster) -> None:
@@ -183,7 +195,9 @@ def test_a_preparation_may_insist_on_new_names(make_cluster: MakeCluster) -> Non
         "edit(f'job-{os.getpid()}.out', '')"
     )
     read = "edit(f'own[1]/at-{step / 2:g}', '') or print(step, file=log, flush=True) or 12"
-    assert_whole(study_of(make_cluster, prepare, read))
+    assert_whole(cluster := study_of(make_cluster, prepare, read, continued_inputs="fresh"))
+    listings = [(cluster.dir / f"runs/0/{job}/listing").read_text() for job in (1, 2, 3)]
+    assert listings == ["0\n", "1\n", "2\n"]
 
 
 LISTED = "first_in(Path('{}').read_text(), 'beside')"
@@ -198,7 +212,43 @@ LISTED = "first_in(Path('{}').read_text(), 'beside')"
     ],
     ids=["edited", "new", "link"],
 )
-def test_a_kept_file_that_spells_the_work_directory_leads_to_each_jobs_own(
+def test_a_kept_file_that_spells_the_work_directory_stays_true(
     make_cluster: MakeCluster, prepare: str, read: str
 ) -> None:
     assert_whole(study_of(make_cluster, f"if step == 0: {prepare}", read, continued_inputs="kept"))
+
+
+@pytest.mark.parametrize("rule", ["kept", "fresh"])
+@pytest.mark.parametrize("runs_is_a_link", [False, True])
+def test_every_job_has_the_same_path(
+    make_cluster: MakeCluster, rule: str, runs_is_a_link: bool
+) -> None:
+    prepare = "path = checkpoint.with_name('path')\nif step == 0: path.write_text(os.getcwd())"
+    read = "12 if path.read_text() == os.getcwd() else 1"
+    cluster = study_of(make_cluster, prepare, read, continued_inputs=rule)
+    if runs_is_a_link:
+        cluster.up().down()
+        (scratch := cluster.home.parent / "scratch").mkdir(mode=0o700)
+        shutil.rmtree(cluster.dir / "runs", ignore_errors=True)
+        (cluster.dir / "runs").symlink_to(scratch)
+    assert_whole(cluster)
+
+
+def test_a_template_has_each_jobs_values_and_the_first_jobs_time(make_cluster: MakeCluster) -> None:
+    prepare = "if step == 0: edit('made', '')"
+    read = (
+        "12 * (first_in('form/job') == attempt) "
+        "* (os.stat('form/job').st_mtime_ns <= os.stat('made').st_mtime_ns)"
+    )
+    cluster = study_of(make_cluster, prepare, read, continued_inputs="kept")
+    (cluster.home / "form/job").write_text("{attempt}")
+    assert_whole(cluster)
+
+
+@pytest.mark.ordinary
+def test_a_job_may_clear_away_logs_and_make_a_read_only_folder(make_cluster: MakeCluster) -> None:
+    prepare = (
+        "os.system('rm -f *.log')\n"
+        "if step == 0: os.mkdir('tables'); edit('tables/a', '12'); os.chmod('tables', 0o555)"
+    )
+    assert_whole(study_of(make_cluster, prepare, "first_in('tables/a')", continued_inputs="kept"))

@@ -1,5 +1,5 @@
 # It starts once for each job, so it is linked as the solver's library is: see journal/job-watcher.md.
-set(sources ../activity input_files job_tools job_watcher occupants tripwires)
+set(sources ../activity input_files job_presence job_tools job_watcher occupants tripwires)
 list(TRANSFORM sources REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/launcher/files/\\0.cpp")
 add_executable(quorra-watcher main.cpp ${sources})
 set_target_properties(quorra-watcher PROPERTIES QUORRA_STATIC_OPENSSL ON)

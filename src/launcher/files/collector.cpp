@@ -44,6 +44,10 @@ std::string remark_on_kept(const fs::path& file, const fs::path& original, const
       file.lexically_normal().string(), original.string(), why);
 }
 
+fs::path note_of_tree(const fs::path& work_dir) {
+  return work_dir.parent_path() / (".tree-of-" + work_dir.filename().native());
+}
+
 // Or as finish left it, in the place of a dead end.
 bool is_unwritten(const fs::path& work_dir, const fs::path& copy, const Placed& placed) {
   return have_same_bytes(copy, placed.original) ||
@@ -111,11 +115,15 @@ bool HeldBack::covers(const fs::path& file) const {
 fs::path side_mirror_of(const fs::path& work_dir) {
   const fs::path run = work_dir.parent_path(), runs = run.parent_path();
   const fs::path launcher = runs.parent_path() / study::Entry::kLauncher;
-  const std::string attempt = work_dir.filename();
+  const std::string attempt = read_file(note_of_tree(work_dir)).value_or(work_dir.filename());
   if (fs::is_symlink(reach_name(runs)) || fs::is_symlink(reach_name(launcher)))
     return "../.mirror-" + attempt;
   return fmt::format("../../../{}/trees/{}-{}", launcher.filename().string(),
                      run.filename().string(), attempt);
+}
+
+void note_earlier_tree(const fs::path& work_dir, uint32_t attempt) {
+  replace_file(note_of_tree(work_dir), std::to_string(attempt));
 }
 
 fs::path tree_of(const fs::path& work_dir) {
@@ -531,9 +539,9 @@ void Collector::start(Collection collection) {
       const bool is_news = std::exchange(one.failure, with_ordinary_paths(error.what())).empty();
       if (is_news)
         spdlog::warn("run {}: its files will be collected later: {}", one.id.run, one.failure);
-      stock_.let_go(tree_of(work_dir_of(one.id)));
       const std::scoped_lock lock(failing_);
-      failed_.push_back(std::move(one));
+      failed_.push_back(one);
+      stock_.let_go(tree_of(work_dir_of(one.id)));
     }
   }));
 }
@@ -547,8 +555,10 @@ void Collector::forget(JobId id, bool keeps_inputs) const {
     remove_unchanged(work_dir, keeps_inputs ? without_inputs(placed) : placed);
   } catch (const std::runtime_error&) {  // there is no record, or no tree
   }
-  ::unlink(reach(record_of(id)).c_str());
+  cease_to_expect(id);
 }
+
+void Collector::cease_to_expect(JobId id) const { ::unlink(reach(record_of(id)).c_str()); }
 
 void Collector::wait() {
   tasks_.clear();

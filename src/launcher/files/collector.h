@@ -16,6 +16,7 @@
 
 namespace quorra::launcher {
 
+constexpr char kOwnRepositories[] = ".quorra-git-";  // with a number, at a tree's top
 // What Quorra itself puts at the top of a work directory, or of a tree.
 bool is_quorras(const std::string& name);
 
@@ -70,6 +71,8 @@ class Collector {
   // The attempt will never count, so its log, its templates and all that it wrote stay there.
   // Its unchanged inputs stay only if it `keeps_inputs`. Nothing takes their place.
   void forget(JobId id, bool keeps_inputs = false) const;
+  // Instead of either, if a later attempt will work in its tree.
+  void cease_to_expect(JobId id) const;
   // For all collections, with one more try of those that have failed.
   void wait();
   // After wait(): whose results have not been moved, why, and where they are. Empty if all have.
@@ -113,7 +116,9 @@ class Collector {
 // not meet the tree. But if that or launcher/ is a link, it is beside, so as to be on the same
 // disk.
 std::filesystem::path side_mirror_of(const std::filesystem::path& work_dir);
-// Where that leads.
+// The attempt works in the tree that was made for this earlier one of its run.
+void note_earlier_tree(const std::filesystem::path& work_dir, uint32_t attempt);
+// Where that way leads. All three throw FileError.
 std::filesystem::path tree_of(const std::filesystem::path& work_dir);
 
 }  // namespace quorra::launcher

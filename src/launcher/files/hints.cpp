@@ -82,10 +82,6 @@ Hints Hints::of(std::string_view text, bool is_code) {
   // Only the `find` on a job's PATH looks at a link that it starts from.
   hints.looks_unseen = has_any({"/bin/find", "command -p find"});
   if (hints.looks_unseen) hints.places = hints.words;
-  static const std::regex kFed(
-      R"(--field(?:[\s"',=\\]{1,99}\w+=[^\s:@]{0,999}(\.\w+)(?=[\s"':@]|$))?)");
-  for (std::cregex_iterator fed(text.begin(), text.end(), kFed), end; fed != end; ++fed)
-    hints.fed.insert(fed->str(1));
   return hints;
 }
 
@@ -105,7 +101,6 @@ void Hints::add(const Hints& other) {
   goes_up |= other.goes_up;
   searches |= other.searches;
   looks_unseen |= other.looks_unseen;
-  fed.insert(other.fed.begin(), other.fed.end());
 }
 
 bool Hints::use_a_container() const {
@@ -120,11 +115,6 @@ bool Hints::make_an_archive() const {
 }
 
 bool Hints::feed_from_a_container() const { return words.contains("feed") && use_a_container(); }
-
-bool Hints::feed(const std::filesystem::path& file) const {
-  return (words.contains("feed") || words.contains("quorra.feed")) &&
-         (fed.contains("") || fed.contains(file.extension()));
-}
 
 bool is_obscure(const std::filesystem::path& file, std::string_view start, uint64_t size) {
   static const std::regex kKnown(R"(^#!.*\b(python|(ba|da)?sh\b)|\.(py|sh|bash)$)");

@@ -25,7 +25,6 @@ struct Hints {
   bool searches = false;              // with a program that passes over links
   bool looks_unseen = false;          // even over one that it starts at
   bool is_obscure = false;            // so it may find itself in a way that is not known here
-  std::set<std::string> fed;          // the suffixes after --field, or "" for one that is not spelt
 
   static Hints of(std::string_view text, bool is_code);
   void add(const Hints& other);
@@ -36,8 +35,6 @@ struct Hints {
   // From the batch system, or from git.
   bool ask_for_the_project() const;
   bool mention(const std::filesystem::path& file) const;
-  // Whether `quorra feed` may be going to read it.
-  bool feed(const std::filesystem::path& file) const;
 };
 
 // Whether this code is anything but a compiled program, or shell or Python that was read whole.

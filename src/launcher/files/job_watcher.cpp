@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "launcher/activity.h"
+#include "launcher/files/job_presence.h"
 #include "launcher/files/job_tools.h"
 #include "launcher/files/tripwires.h"
 #include "study/directory/job_signals.h"
@@ -124,6 +125,7 @@ int run_watched(char** command) {
   }
   const char* const token = std::getenv("QUORRA_CLAIM");
   const uint32_t claim = std::stoul(token ? token : "0");
+  const Presence presence;
   prepare_for_dead_ends(kWorkDir, claim);
   const std::filesystem::path mark = begin_command();
   std::optional<Tripwires> tripwires;
@@ -159,6 +161,7 @@ int run_watched(char** command) {
   checked(::waitpid(child, &status, 0));
   const bool may_wait = std::getenv(kQueuedVariable) && !was_told_to_end;
   if (has_children()) note_leftovers(mark, may_wait ? wait_for_writers() : std::vector<uint64_t>());
+  if (!has_children()) presence.end();
   if (!was_told_to_end && !is_by_a_signal(status)) ::unlink(mark.c_str());
   return status;
 }

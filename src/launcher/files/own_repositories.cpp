@@ -43,8 +43,32 @@ bool is_plain_copy(const std::string& path, const TreePlan& plan, const TreeSite
   const fs::path copy = site.top.native() + plan.spot_of(path);
   if (site.changes.contains(path) || path == site.table) return false;
   if (file.fate == TreePlan::Fate::kTemplate)
-    return fs::last_write_time(reach(copy)) == file.filled_from->modified;
+    return is_there(copy) && fs::last_write_time(reach(copy)) == file.filled_from->modified;
   return file.fate == TreePlan::Fate::kFile && !fs::is_symlink(reach_name(copy));
+}
+
+void copy_repository(const std::string& git, const fs::path& own, const TreePlan& plan,
+                     const TreeSite& site) {
+  const fs::path checkout = fs::path(git).parent_path();
+  std::string copies;
+  std::set<std::string> unlisted;  // since that would pass for a use of their dead ends
+  for (const auto& [path, file] : plan.nodes()) {
+    if (const fs::path parent = fs::path(path).parent_path();
+        file.fate == TreePlan::Fate::kDeadEnd && is_within(parent, checkout) &&
+        !is_within(plan.home(), parent))
+      unlisted.insert('/' + parent.lexically_relative(checkout).native());
+    if (is_within(path, checkout) && is_plain_copy(path, plan, site))
+      copies += fs::path(path).lexically_relative(checkout).native() + '\0';
+  }
+  replace_hint(own / "compared", copies);
+  replace_hint(own / "unlisted", fmt::format("\n{}\n", fmt::join(unlisted, "\n")));
+  fs::permissions(reach(own), fs::perms::owner_all);
+  const Descriptor held(open_file(own.c_str(), O_RDONLY | O_DIRECTORY));
+  const std::string way = fmt::format("/proc/{}/fd/{}", ::getpid(), held.get());
+  const ToolResult result = run_tool({"/bin/bash", "-pc", kCopy, "bash", way, checkout},
+                                     own_environment(), std::chrono::minutes(1));
+  if (!result.succeeded)
+    throw StartRefused(fmt::format("{} could not be copied: {}", git, result.output), false);
 }
 
 }  // namespace
@@ -53,29 +77,12 @@ void give_own_repositories(const TreePlan& plan, const TreeSite& site) {
   size_t count = 0;
   for (const auto& [git, node] : plan.nodes()) {
     if (node.fate != TreePlan::Fate::kShared || !git.ends_with("/.git")) continue;
-    const fs::path checkout = fs::path(git).parent_path();
-    const fs::path own = site.top / fmt::format(".quorra-git-{}", ++count);
-    std::string copies;
-    std::set<std::string> unlisted;  // since that would pass for a use of their dead ends
-    for (const auto& [path, file] : plan.nodes()) {
-      if (const fs::path parent = fs::path(path).parent_path();
-          file.fate == TreePlan::Fate::kDeadEnd && is_within(parent, checkout) &&
-          !is_within(plan.home(), parent))
-        unlisted.insert('/' + parent.lexically_relative(checkout).native());
-      if (is_within(path, checkout) && is_plain_copy(path, plan, site))
-        copies += fs::path(path).lexically_relative(checkout).native() + '\0';
-    }
-    replace_hint(own / "compared", copies);
-    replace_hint(own / "unlisted", fmt::format("\n{}\n", fmt::join(unlisted, "\n")));
-    fs::permissions(reach(own), fs::perms::owner_all);
-    const Descriptor held(open_file(own.c_str(), O_RDONLY | O_DIRECTORY));
-    const std::string way = fmt::format("/proc/{}/fd/{}", ::getpid(), held.get());
-    const ToolResult result = run_tool({"/bin/bash", "-pc", kCopy, "bash", way, checkout},
-                                       own_environment(), std::chrono::minutes(1));
-    if (!result.succeeded)
-      throw StartRefused(fmt::format("{} could not be copied: {}", git, result.output), false);
+    const fs::path own = site.top / (kOwnRepositories + std::to_string(++count));
+    if (!is_there(own / "HEAD")) copy_repository(git, own, plan, site);
     if (!is_there(own / "HEAD")) continue;
     const fs::path link = site.top.native() + plan.spot_of(git);
+    // An earlier job of the run has had its own already, and may have replaced it.
+    if (std::error_code gone; fs::read_symlink(reach_name(link), gone) != node.text) continue;
     fs::remove(reach_name(link));
     // An absolute one holds if the run copies its folder.
     fs::create_symlink(site.is_guarded ? own.lexically_relative(link.parent_path()) : own,

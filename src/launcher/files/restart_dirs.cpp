@@ -1,12 +1,15 @@
 #include "launcher/files/restart_dirs.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
+#include "launcher/files/job_presence.h"
+#include "launcher/files/safe_moves.h"
 #include "platform/base/codec.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
-#include "study/directory/left_inputs.h"
 #include "study/directory/saves.h"
 
 namespace quorra::launcher {
@@ -78,8 +81,38 @@ RestartDirs::Record RestartDirs::record_of(RunId run) const try {
   return {};
 }
 
+fs::path RestartDirs::folder_for(JobId id, const std::string& model) const {
+  return folder_of(id.run) / (kPrefix + model + (id.attempt ? fmt::format("-{}", id.attempt) : ""));
+}
+
+fs::path RestartDirs::newest_folder(RunId run, const std::string& model) const {
+  uint32_t newest = 0;
+  for (const fs::path& folder : list_folder(folder_of(run))) {
+    const uint32_t attempt = std::atoi(folder.c_str() + folder.native().rfind('-') + 1);
+    if (folder == folder_for({run, attempt}, model)) newest = std::max(newest, attempt);
+  }
+  return folder_for({run, newest}, model);
+}
+
+void RestartDirs::begin_another(JobId id, const std::string& model) const {
+  const fs::path folder = folder_for(id, model);
+  if (!make_folder(folder)) throw FileError("create", folder, errno);
+}
+
+fs::path RestartDirs::copy(JobId id, const std::string& model) const {
+  const fs::path old = newest_folder(id.run, model), draft = new_draft_beside(old);
+  const fs::path born = draft / study::kSavesFolder / study::kBornNote;
+  copy_whole(old, draft);
+  struct statx status {};
+  ::statx(AT_FDCWD, reach(old).c_str(), 0, STATX_BTIME, &status);
+  if (!is_there(born))
+    replace_file(born, fmt::format("{}.{:09}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec));
+  fs::rename(reach(draft), reach(folder_for(id, model)));
+  return folder_for(id, model);
+}
+
 fs::path RestartDirs::open(JobId id, const std::string& model) const {
-  fs::path folder = folder_of(id.run) / (kPrefix + model);
+  fs::path folder = newest_folder(id.run, model);
   Record record = record_of(id.run);
   const bool was_refused = is_there_now(folder / study::kSavesFolder / study::kRefusedMark);
   if (was_refused) {
@@ -88,8 +121,9 @@ fs::path RestartDirs::open(JobId id, const std::string& model) const {
     fs::rename(reach(folder), reach(aside));
     if (const auto note = read_file(aside / began)) replace_file(folder / began, *note);
   }
-  if (was_refused || record.folder != folder.filename() || list_folder(folder).empty())
-    record = {folder.filename()};
+  if (was_refused || !record.folder.starts_with(kPrefix + model) || list_folder(folder).empty())
+    record = {};
+  const bool is_renamed = std::exchange(record.folder, folder.filename()) != folder.filename();
   if (!make_folder(folder)) throw FileError("create", folder, errno);
   Mark mark = mark_of(folder);
   mark.is_repeated =
@@ -97,8 +131,10 @@ fs::path RestartDirs::open(JobId id, const std::string& model) const {
   if (record.starts.empty() || mark.is_beyond(record.starts.back().mark) ||
       mark.checkpoint < record.starts.back().mark.checkpoint) {
     record.starts.push_back({id.attempt, mark});
-    replace_hint(folder_of(id.run) / kRecord, text_of(encode(record)));
+  } else if (!is_renamed) {
+    return folder;
   }
+  replace_hint(folder_of(id.run) / kRecord, text_of(encode(record)));
   return folder;
 }
 
@@ -126,18 +162,6 @@ std::optional<std::string> RestartDirs::objection_to_continuing(JobId id) const 
   return fmt::format("It got no further: it wrote nothing in {}.", folder.string());
 }
 
-bool RestartDirs::has_saved(JobId id) const {
-  const auto [name, starts] = record_of(id.run);
-  const auto next = std::ranges::upper_bound(starts, id.attempt, {}, &Record::Start::attempt);
-  if (next == starts.begin()) return false;
-  const fs::path folder = folder_of(id.run) / name;
-  const Mark now = mark_of(folder);
-  if (now.checkpoint < 0) return now.files != next[-1].mark.files;
-  return std::ranges::any_of(list_folder(folder / study::kSavesFolder), [&](const fs::path& file) {
-    return study::SaveName::of(file.filename()).value_or(study::SaveName()).attempt == id.attempt;
-  });
-}
-
 bool RestartDirs::has_paused(JobId id) const try {
   return is_there_now(folder_of(id.run) / record_of(id.run).folder / study::kSavesFolder /
                       study::pause_mark_of(id.attempt));
@@ -163,10 +187,10 @@ void RestartDirs::refuse(RunId run) const {
 void RestartDirs::close(RunId run, bool whole) const {
   for (const fs::path& folder : list_folder(folder_of(run))) {
     if (!folder.filename().native().starts_with(kPrefix)) continue;
-    fs::remove_all(reach(whole ? folder : folder / study::kSavesFolder));
+    remove_whole(whole || !fs::is_directory(reach(folder)) ? folder : folder / study::kSavesFolder);
     ::rmdir(reach(folder).c_str());
   }
-  fs::remove_all(reach(folder_of(run) / study::kJobNotes));
+  fs::remove_all(reach(folder_of(run) / kJobNotes));
   remove_file(folder_of(run) / kRecord);
 }
 

@@ -17,12 +17,14 @@ class RestartDirs {
 
   // Returns the folder. If the library has refused what it held, that is set aside first.
   std::filesystem::path open(JobId id, const std::string& model) const;
+  // An earlier job may still write in the folder. From this attempt on, open() gives another,
+  // restart-MODEL-ATTEMPT, which is empty or a copy.
+  void begin_another(JobId id, const std::string& model) const;
+  std::filesystem::path copy(JobId id, const std::string& model) const;
   // The one that was last opened; empty if none was, or the run has counted.
   std::filesystem::path folder_in_use(RunId run) const;
   // Why the end of this job is no free continuation; or nothing, if it has got further.
   std::optional<std::string> objection_to_continuing(JobId id) const;
-  // Whether the folder holds anything that this job wrote, which later jobs would build on.
-  bool has_saved(JobId id) const;
   // Whether the library took the job's finish for a request to be continued.
   bool has_paused(JobId id) const;
   // The run has failed for good. If its last job got no further, its checkpoint may be the cause,
@@ -36,6 +38,8 @@ class RestartDirs {
  private:
   struct Record;
   std::filesystem::path folder_of(RunId run) const { return runs_ / std::to_string(run); }
+  std::filesystem::path folder_for(JobId id, const std::string& model) const;
+  std::filesystem::path newest_folder(RunId run, const std::string& model) const;
   Record record_of(RunId run) const;
 
   std::filesystem::path runs_;

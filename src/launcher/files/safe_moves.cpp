@@ -12,6 +12,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/process.h"
 #include "study/directory/shared_inputs.h"
 
 namespace quorra::launcher {
@@ -79,6 +80,21 @@ void remove_whole(const fs::path& path) {
        entry.increment(error))
     open_to_owner(entry->path());
   fs::remove_all(reach_name(path), ignored);
+}
+
+void copy_whole(const fs::path& from, const fs::path& to) {
+  const Descriptor source(open_file(from.c_str(), O_RDONLY | O_DIRECTORY));
+  const Descriptor folder(open_file(to.parent_path().c_str(), O_RDONLY | O_DIRECTORY));
+  if (!source || !folder) throw FileError("copy", from, errno);
+  const auto way = [](const Descriptor& held) {
+    return fs::path(fmt::format("/proc/{}/fd/{}/", ::getpid(), held.get()));
+  };
+  const ToolResult result =
+      run_tool({"cp", "-aT", "--reflink=auto", way(source), way(folder) / to.filename()},
+               own_environment(), std::chrono::hours(24));
+  if (result.succeeded) return sync_file_system(to);
+  remove_whole(to);
+  throw FileError(fmt::format("cannot copy {}: {}", from.string(), result.output), EIO);
 }
 
 bool move_unless_taken(const fs::path& from, const fs::path& to) {

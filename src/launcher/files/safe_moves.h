@@ -26,6 +26,9 @@ void sync_path(const std::filesystem::path& path);
 void open_to_owner(const std::filesystem::path& folder);
 void remove_whole(const std::filesystem::path& path);
 
+// As `cp -a` does, and synced. Throws FileError, and then leaves no part of the copy.
+void copy_whole(const std::filesystem::path& from, const std::filesystem::path& to);
+
 // False if it stays, because the name is taken by something else than the same bytes. Throws
 // FileError or filesystem_error.
 bool move_unless_taken(const std::filesystem::path& from, const std::filesystem::path& to);

@@ -42,18 +42,30 @@ class Maker {
     for (const auto& [spot, piece] : pieces_) shape.push_back(piece);
     // Runs that have sent their last step, or are being collected, hold trees too.
     const size_t most_trees = std::min(site_.runs, (room.is_scarce() ? 1 : 2) * site_.at_once);
-    stock.give(site_.top, std::move(shape), most_trees,
-               [this](const ShapedTree& given) { note_dead_ends(given); });
+    if (site_.kept) {
+      std::set<std::string> unapproved = {site_.table};
+      for (const auto& [path, change] : site_.changes) unapproved.insert(path);
+      left_ = site_.kept->make_way(tree_.placed, unapproved);
+      note_dead_ends(stock.complete(site_.top, std::move(shape), left_));
+    } else {
+      stock.give(site_.top, std::move(shape), most_trees,
+                 [this](const ShapedTree& given) { note_dead_ends(given); });
+    }
     for (const auto& [spot, node] : own_files_) {
       if (node->fate == Fate::kTemplate) {
-        templates.write(*node->filled_from, at(spot), values);
-      } else if (::mkfifo(reach(at(spot)).c_str(), 0600) != 0) {
+        const fs::path draft = site_.top / ".quorra-draft";
+        templates.write(*node->filled_from, is_left(spot) ? draft : at(spot), values);
+        if (is_left(spot)) site_.kept->refill(short_.of(spot), draft);
+      } else if (!is_left(spot) && ::mkfifo(reach(at(spot)).c_str(), 0600) != 0) {
         throw FileError("create", at(spot), errno);
       }
     }
-    if (!table_.empty()) study::write_for_a_job(at(table_), site_.table_bytes.view());
+    if (!table_.empty() && !is_left(table_))
+      study::write_for_a_job(at(table_), site_.table_bytes.view());
     if (short_.of(home_) != home_) study::write_for_a_job(site_.top / kNoteOfHome, home_.native());
-    for (const auto& [placed, spot] : copies_) note_copy(tree_.placed[placed], spot);
+    for (const auto& [placed, spot] : copies_) {
+      if (!is_left(spot)) note_copy(tree_.placed[placed], spot);
+    }
     return std::move(tree_);
   }
 
@@ -62,6 +74,7 @@ class Maker {
 
   fs::path at(const std::string& spot) const { return site_.top.native() + short_.of(spot); }
   std::string from_work_dir(const fs::path& spot) const { return spot.lexically_relative(home_); }
+  bool is_left(const std::string& spot) const { return left_.contains(short_.of(spot)); }
   bool has_door() const { return !site_.is_guarded; }  // a stranger might lead its path elsewhere
   bool is_private(const Node& node) const {
     return site_.is_open_to_a_group && node.need < Need::kNamed;
@@ -275,6 +288,12 @@ class Maker {
         {from_work_dir(bait_), study::kWalkedFromOutside, study::DeadEnd::Kind::kSeries});
     for (const auto& [spot, original] : watched_)
       note.dead_ends.push_back({from_work_dir(spot), original, study::DeadEnd::Kind::kFolder});
+    std::erase_if(note.dead_ends, [&](const study::DeadEnd& one) {
+      if (left_.empty()) return false;
+      std::string spot = (home_ / one.path).lexically_normal();
+      if (spot.size() > 1 && spot.ends_with('/')) spot.pop_back();
+      return is_left(spot) && !left_.at(short_.of(spot));
+    });
     note.may_search = plan_.hints().searches;
     if (!has_door()) return;
     note.door = given.door();
@@ -310,6 +329,7 @@ class Maker {
   std::vector<std::pair<size_t, std::string>> copies_;   // each one's place in `placed`, and spot
   std::vector<std::pair<std::string, size_t>> aliases_;  // each one's spot, and dead end
   std::map<std::string, std::pair<std::string, size_t>> series_;  // likewise, of each one's first
+  std::map<std::string, bool> left_;                              // see KeptTree::make_way()
   std::string table_;
   std::set<std::string> with_modules_;
   std::map<std::string, std::string> with_dead_ends_, watched_;

@@ -1,7 +1,7 @@
 // Makes one attempt's tree from its plan: real folders, true copies of files, and dead ends.
 #pragma once
 
-#include "launcher/files/collector.h"
+#include "launcher/files/kept_tree.h"
 #include "launcher/files/large_inputs.h"
 #include "launcher/files/tree_plan.h"
 #include "launcher/files/tree_stock.h"
@@ -18,7 +18,8 @@ struct TreeSite {
   std::filesystem::path table;      // design.table, which has these bytes whatever the user's has
   SharedText table_bytes;
   bool shares_table = false;  // the run is given the path of the original
-  Changes changes;  // an added file is a dead end, and to open an edited one is to try one
+  Changes changes;           // an added file is a dead end, and to open an edited one is to try one
+  KeptTree* kept = nullptr;  // if the run goes on in a tree that is there already
   size_t runs = 1;
   size_t at_once = 1;  // how many attempts the study runs
 };

@@ -201,6 +201,25 @@ void ShapedTree::show_changes(const std::set<std::string>& folders) {
   }
 }
 
+void ShapedTree::complete(Shape shape, const std::map<std::string, bool>& left) {
+  shape_ = std::make_shared<Shape>(std::move(shape));
+  stamps_.assign(shape_->size(), {});
+  std::set<std::string> changed;
+  for (size_t next = 0; next < shape_->size(); ++next) {
+    Piece piece = (*shape_)[next];
+    if (left.contains(piece.spot)) continue;
+    if (piece.type == Type::kAlias && left.contains(piece.text))
+      piece = {piece.spot, Type::kDeadEnd, (*shape_)[index_in(*shape_, piece.text)].text};
+    stamps_[next].self = make(piece);
+    changed.insert(folder_around(piece.spot));
+  }
+  show_changes(changed);
+  for (const Piece& piece : *shape_) {
+    if (piece.is_watched && (!left.contains(piece.spot) || left.at(piece.spot)))
+      study::DeadEnd{at(piece.spot)}.watch("");
+  }
+}
+
 void ShapedTree::give(std::shared_ptr<const Shape> shape, bool is_for_a_job) {
   Survey found = recall_or_survey();
   for (const std::string& spot : found.strays) {

@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -52,6 +53,9 @@ class ShapedTree {
   // Afterwards it holds these pieces and nothing else, as if they had all just been made. Unless it
   // `is_for_a_job`, it lacks those that are one attempt's own.
   void give(std::shared_ptr<const Shape> shape, bool is_for_a_job);
+  // Instead of give(), it removes nothing, and makes all the pieces but those that are `left`. Of
+  // those, it watches the folders for which that says true.
+  void complete(Shape shape, const std::map<std::string, bool>& left);
   // The spots of all that is no longer as give() left it, but not of what lies within those.
   // The next give() relies on this look.
   std::vector<std::string> strays();

@@ -166,6 +166,14 @@ void TreeStock::give(const fs::path& top, Shape shape, size_t most_trees,
   lent_.insert_or_assign(top, std::move(*tree));
 }
 
+ShapedTree TreeStock::complete(const fs::path& top, Shape shape,
+                               const std::map<std::string, bool>& left) const {
+  if (!make_unsynced_folder(doors_)) throw FileError("create", doors_, errno);
+  ShapedTree tree = new_tree(top);
+  tree.complete(std::move(shape), left);
+  return tree;
+}
+
 // The caller has the lock.
 void TreeStock::add_spare(ShapedTree tree) {
   pool_.submit([this, tree = std::move(tree), shape = shape_]() mutable {
@@ -297,13 +305,8 @@ void TreeStock::hand_on(const fs::path& top) {
   hand_on_the_empty();
 }
 
-void TreeStock::let_go(const fs::path& top) {
-  if (const std::optional<ShapedTree> tree = release(top))
-    ::unlink(reach_name(tree->door()).c_str());
-}
-
 void TreeStock::drop(const fs::path& top) {
-  let_go(top);
+  if (const std::optional<ShapedTree> tree = release(top)) fs::remove_all(reach(tree->door()));
   unfold(top / kOpenedPlaces, top);
   fs::remove_all(reach(top / kOpenedPlaces));
 }

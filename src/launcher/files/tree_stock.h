@@ -32,6 +32,9 @@ class TreeStock {
   // `most_trees` may be made ahead.
   void give(const std::filesystem::path& top, Shape shape, size_t most_trees,
             const std::function<void(const ShapedTree&)>& use);
+  // For a tree that is there already, and will not be handed on. See ShapedTree::complete().
+  ShapedTree complete(const std::filesystem::path& top, Shape shape,
+                      const std::map<std::string, bool>& left) const;
   // How many can be given without waiting. If trees are slow to make, it has more made meanwhile.
   size_t room();
 
@@ -47,7 +50,7 @@ class TreeStock {
   // Its results have been collected. The tree is removed instead if any process is still in it.
   void hand_on(const std::filesystem::path& top);
   // It will not be handed on, and is left just as it is. This never throws.
-  void let_go(const std::filesystem::path& top);
+  void let_go(const std::filesystem::path& top) { release(top); }
   // The attempt will never count, so its tree stays where it is.
   void drop(const std::filesystem::path& top);
   // Only when no attempt is open. Removes the spare trees of every launcher.

@@ -47,8 +47,9 @@ void remove_unheld() {
 // The way back along side_mirror_of(). The study's own name may have come to lead elsewhere.
 fs::path link_to_work_dir(const fs::path& top) {
   const std::string name = fs::canonical(top).filename();  // RUN-ATTEMPT, or .mirror-ATTEMPT
+  const char* const own = std::getenv("QUORRA_ATTEMPT");   // a later job has its first one's tree
   const std::string first = name.substr(0, name.find('-')),
-                    attempt = name.substr(name.find('-') + 1);
+                    attempt = own ? own : name.substr(name.find('-') + 1);
   return name.starts_with('.') ? top / ".." / attempt
                                : top / "../../.." / study::Entry::kRuns / first / attempt;
 }

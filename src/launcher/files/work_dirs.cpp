@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "launcher/files/command_inputs.h"
+#include "launcher/files/job_presence.h"
 #include "launcher/files/job_watcher.h"
 #include "launcher/files/model_guard.h"
 #include "launcher/files/own_repositories.h"
@@ -127,16 +128,6 @@ bool has_own_code(const TreePlan& plan) {
          });
 }
 
-std::string question_about(const std::string& input) {
-  return fmt::format(
-      "a later job of a run did not leave {} as the run's earlier jobs had left it. So it did not "
-      "count.\n  Each job gets fresh inputs, and only you can tell whether that is right. Put one "
-      "of these lines under [runs]:\n    continued_inputs = \"kept\"   # later jobs get the files "
-      "as earlier jobs left them, as by hand\n    continued_inputs = \"fresh\"  # every job "
-      "prepares all its inputs from the originals\n  Then give the same command again",
-      input);
-}
-
 bool can_be_run_here(const fs::path& program) {
   std::string start = start_of(program, 256);
   if (!start.starts_with("#!")) return start.starts_with("\177ELF");
@@ -197,11 +188,9 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
   if (restarts_) inherited_ = inherited_runs(study_dir_, credentials_.study_id);
 }
 
-// Returns the top of the attempt's tree, which is yet to be made.
-fs::path WorkDirs::make_room(JobId id) {
+void WorkDirs::make_room(JobId id) {
   const fs::path link = work_dir(id);
-  fs::path top = tree_of(id);
-  for (const fs::path& folder : {link, top}) {
+  for (const fs::path& folder : {link, tree_of(id)}) {
     if (!make_unsynced_folder(folder.parent_path()))
       throw fs::filesystem_error("cannot create", folder, {errno, std::generic_category()});
     if (prepared_.contains(link)) {
@@ -212,7 +201,6 @@ fs::path WorkDirs::make_room(JobId id) {
     }
   }
   prepared_.insert(link);
-  return top;
 }
 
 void WorkDirs::refuse_if_tried(const Changes& changes) const {
@@ -253,20 +241,6 @@ void WorkDirs::refuse_if_unnamed(const TreePlan& plan) const {
       links.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)));
 }
 
-// Nothing if the run begins afresh, as it must if its saves may come from the wrong inputs.
-std::optional<LastJob> WorkDirs::job_to_continue(JobId id, const std::string& model) {
-  const JobId last = {id.run, last_job_before(work_dir(id))};
-  if (last.attempt == 0 || !holds_a_checkpoint(restarts_->open(id, model))) return std::nullopt;
-  const std::optional<JobEnd> end = end_of_job(work_dir(last));
-  collector_.forget(last);
-  const bool has_saved = restarts_->has_saved(last);
-  if (end && (end->unlike.empty() || !has_saved)) return LastJob{work_dir(last), *end, has_saved};
-  restarts_->refuse(id.run);
-  if (end && study_.runs.continued_inputs == study::ContinuedInputs::kChecked)
-    throw UserError(question_ = question_about(end->unlike));
-  return std::nullopt;
-}
-
 JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   make_unsynced_folder(work_dir(id).parent_path());  // so that no other waits for it
   std::unique_lock turn(preparing_);
@@ -286,7 +260,8 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   if (!question_.empty()) throw UserError(question_);
   study::Placeholders values = placeholders_for(id);
   if (study_.design.has_built_in("slot")) values["slot"] = std::to_string(slot);
-  const fs::path home = fs::canonical(reach(study_.home)), top = make_room(id);
+  const fs::path home = fs::canonical(reach(study_.home));
+  make_room(id);
   JobSpec spec;
   std::string approved = files_.approve();  // which begins with the timeline
   if (const auto earlier = inherited_.find(id.run); earlier != inherited_.end()) {
@@ -295,12 +270,13 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   }
   const std::string model = spec.environment[study::kModelVariable] =
       fmt::format("{:016x}", checksum(bytes_of(approved + describe_parameters(id.run))));
-  std::optional<LastJob> last;
+  std::optional<KeptTree> kept;
   if (restarts_) {
-    last = job_to_continue(id, model);
+    kept = tree_to_continue(id, model);
     values.emplace("restart_dir",
                    spec.environment[study::kRestartDirVariable] = restarts_->open(id, model));
   }
+  const fs::path top = tree_of(id);
   // What this machine records of a link's use says nothing of what another will. And tripwires tell
   // a run's use from a backup's.
   const bool is_local = study_.runs.scheduler == study::SchedulerKind::kLocal;
@@ -332,6 +308,10 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   // A shell would take `cd ..` from the link, so the job gets the real path.
   spec.work_dir = top.native() + short_names.of(home);
   spec.log = spec.work_dir / kLogName;
+  if (kept && kept->home() != short_names.of(home)) {
+    restarts_->refuse(id.run);
+    throw StartRefused("the project was moved, so its run begins again", false);
+  }
   for (std::string& word : spec.command) {
     for (size_t at = 0; (at = word.find(long_way, at)) != word.npos; ++at)
       word.replace(at, long_way.size(), spec.work_dir);
@@ -343,6 +323,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
                    guarded_,
                    command.may_write_beside_itself};
   site.changes = changes;
+  site.kept = kept ? &*kept : nullptr;
   site.runs = study_.runs.count;
   site.at_once = at_once();
   std::vector<study::SharedInput> watched = command.watched;
@@ -356,8 +337,10 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
     site.table_bytes = given_table_.bytes_for(id.run, is_shared);
   }
   Tree tree = out_of_turn([&] {
-    fs::create_symlink(spec.work_dir.lexically_relative(work_dir(id).parent_path()),
-                       reach(work_dir(id)));
+    if (!kept) {
+      fs::create_symlink(spec.work_dir.lexically_relative(work_dir(id).parent_path()),
+                         reach(work_dir(id)));
+    }
     return make_tree(plan, site, files_.templates(), values, room_, stock_);
   });
   tree.uncopied.is_local = is_local;
@@ -394,6 +377,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   const uint32_t claim = study::claim_for(credentials_, id.run, id.attempt);
   spec.environment["QUORRA_CLAIM"] = std::to_string(claim);
   for (const auto& [kind, text] : memory.remarks) collector_.remark(id, kind, text);
+  const std::set<std::string> missed = std::move(memory.missed);
   memory_.learn_from(std::move(memory));
   turn.unlock();  // what follows touches only this attempt's own files
   study::note_uncopied_inputs(top, claim, tree.uncopied);
@@ -420,9 +404,14 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
     const auto own = std::ranges::find(tree.placed, Placed::Kind::kTop, &Placed::kind);
     if (own != tree.placed.end()) own->kind = Placed::Kind::kTopWithCode;
   }
+  if (restarts_) {
+    if (!kept) kept.emplace(work_dir(id), short_names.of(home));
+    kept->record(tree.placed, values.at("restart_dir"), missed);
+    const fs::path presence = presence_of(work_dir(id));
+    if (!make_folder(presence)) throw FileError("create", presence, errno);
+    spec.environment[kPresenceVariable] = presence.lexically_relative(spec.work_dir);
+  }
   collector_.expect(id, tree.placed);
-  if (restarts_)
-    begin_job(work_dir(id), top, tree.placed, last, study_.runs.continued_inputs, plan.hints());
   if (guarded_) spec.guarded_entry = guard(spec.work_dir, spec.environment["QUORRA_CLAIM"]);
   if (tree.uncopied.awaits_visits) study::await_a_visit(work_dir(id));
   const auto took = LauncherClock::now() - began;
@@ -452,6 +441,11 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
 // Until make_room() has succeeded, what has the attempt's names is not known to be Quorra's.
 void WorkDirs::discard(JobId id) try {
   if (!prepared_.contains(work_dir(id))) return;
+  if (restarts_) {
+    keep_for_the_next_job(id);
+    const std::optional<KeptTree> kept = KeptTree::of_run(work_dir(id));
+    if (kept && kept->top() == tree_of(id)) return;
+  }
   collector_.forget(id);
   remove_file(work_dir(id));
   fs::remove_all(reach(tree_of(id)));
@@ -491,15 +485,6 @@ std::optional<std::string> WorkDirs::changed_input(JobId id) try {
     killed_unread_.insert(id.run);
   const auto fault =
       study::fault_in_inputs(work_dir(id), claim, killed_unread_.contains(id.run) ? 0 : visit);
-  const auto unlike = restarts_ && !fault
-                          ? read_file(study::note_of_job(work_dir(id), study::kUnlikeNote))
-                          : std::nullopt;
-  if (unlike) {
-    restarts_->refuse(id.run);
-    if (study_.runs.continued_inputs == study::ContinuedInputs::kChecked)
-      question_ = question_about(*unlike);
-    return fmt::format("it did not leave {} as its run's earlier jobs had", *unlike);
-  }
   if (!fault) return std::nullopt;
   if (!fault->question.empty()) question_ = fault->question;
   memory_.missed.insert(fault->missed.begin(), fault->missed.end());
@@ -536,10 +521,11 @@ void WorkDirs::release(JobId id, bool counted) {
   try {
     if (counted && files_.is_learning()) {
       const auto note = study::FileState::of(tree_of(id) / kLikenesses);
-      began_ns = restarts_ ? beginning_of_run(work_dir(id)) : note ? note->written_ns : 0;
+      const auto kept = restarts_ ? KeptTree::of_run(work_dir(id)) : std::nullopt;
+      began_ns = kept ? kept->began_ns() : note ? note->written_ns : 0;
     }
     if (counted && restarts_) restarts_->close(id.run, study_.runs.remove_work_dirs);
-    if (!counted && restarts_) end_of_job(work_dir(id));
+    if (!counted && restarts_ && keep_for_the_next_job(id)) return;
   } catch (const std::runtime_error& error) {
     spdlog::warn("run {}: its restart folder or its inputs stay: {}", id.run, error.what());
     if (!counted) return;
@@ -555,9 +541,11 @@ CommandState WorkDirs::command_of(JobId id) const try {
   return CommandState::kRunningOrKilled;
 }
 
-std::vector<uint64_t> WorkDirs::files_left_open(JobId id) const {
+std::vector<uint64_t> WorkDirs::files_left_open(JobId id) const try {
   if (study_.runs.scheduler != study::SchedulerKind::kSlurm) return {};
   return outputs_of_leftovers(tree_of(id));
+} catch (const FileError&) {
+  return {0};  // so hold_back() is asked, and cannot tell either
 }
 
 bool WorkDirs::hold_back(JobId id, const std::vector<uint64_t>& open_files) try {

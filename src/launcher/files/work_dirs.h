@@ -5,8 +5,8 @@
 
 #include "launcher/files/collector.h"
 #include "launcher/files/given_table.h"
+#include "launcher/files/kept_tree.h"
 #include "launcher/files/large_inputs.h"
-#include "launcher/files/later_jobs.h"
 #include "launcher/files/model_files.h"
 #include "launcher/files/restart_dirs.h"
 #include "launcher/workspace.h"
@@ -38,6 +38,7 @@ class WorkDirs : public Workspace {
   void give_up(RunId run) override {
     if (restarts_) restarts_->give_up(run);
   }
+  void note_end(JobId id) override;
   void release(JobId id, bool counted) override;
   // Instead of release(), for a replay: the directory keeps what the run was given or wrote.
   void release_with_inputs(JobId id) const { collector_.forget(id, true); }
@@ -63,9 +64,15 @@ class WorkDirs : public Workspace {
   }
   size_t at_once() const { return std::min<size_t>(study_.runs.concurrency, study_.runs.count); }
   std::filesystem::path tree_of(JobId id) const;
-  std::filesystem::path make_room(JobId id);
+  void make_room(JobId id);
   std::vector<std::filesystem::path> unreleased_trees() const;
-  std::optional<LastJob> job_to_continue(JobId id, const std::string& model);
+  // Nothing if the run begins afresh.
+  std::optional<KeptTree> tree_to_continue(JobId id, const std::string& model);
+  std::string objection_to(const std::optional<KeptTree>& kept, RunId run,
+                           const std::filesystem::path& restart_dir, bool needs_copies);
+  study::UncopiedInputs uncopied_inputs_of(JobId id) const;
+  bool has_missed_an_input(JobId id);
+  bool keep_for_the_next_job(JobId id);
   void refuse_if_tried(const Changes& changes) const;
   void refuse_if_unnamed(const TreePlan& plan) const;
 

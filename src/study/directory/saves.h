@@ -23,6 +23,8 @@ constexpr char kRefusedMark[] = "refused";
 constexpr char kSetAside[] = ".refused-";
 // The first time that the run sent. It outlasts a refusal, as a checkpoint kept elsewhere would.
 constexpr char kBeganNote[] = "began";
+// In a copy of the folder: when the first one was made, in seconds since 1970. The feed reads it.
+constexpr char kBornNote[] = "born";
 // The attempt saved, and then finished before its end, which is taken as asking to be continued.
 inline std::string pause_mark_of(uint32_t attempt) { return std::to_string(attempt) + ".paused"; }
 

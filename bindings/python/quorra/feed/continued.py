@@ -33,7 +33,10 @@ def lasts(path: str | Path) -> bool:
 
 def is_older_than_run(file: Path) -> bool:
     """Of one that lasts. A trial's output keeps its time when a whole case is copied there."""
-    return not is_since(file.stat().st_mtime, birth_of(restart_dir() or file) or 0)
+    folder = restart_dir() or file
+    note = folder / ".quorra-saves/born"  # as in src/study/directory/saves.h
+    born = float(note.read_text()) if note.exists() else birth_of(folder)
+    return not is_since(file.stat().st_mtime, born or 0)
 
 
 def check_lasts(pattern: str) -> None:

@@ -228,7 +228,7 @@ TEST_F(WorkDirsTest, ALogWithRoomForOnlyAPartOfALineGivesTheTrueReason) {
       ::testing::Throws<FileError>(::testing::Property(&FileError::code, EFBIG)));
 }
 
-TEST_F(WorkDirsTest, AJobNeedNotRemakeADeadEndThatAPowerCutLeftInTheLastOnesTree) {
+TEST_F(WorkDirsTest, ALaterJobIsNotLeftADeadEndOfTheLastOnes) {
   replace_file(folder_ / "unrelated/file", "");
   study_.runs.command = {"sh", "solver"};
   study_.runs.continue_codes = {75};
@@ -238,13 +238,15 @@ TEST_F(WorkDirsTest, AJobNeedNotRemakeADeadEndThatAPowerCutLeftInTheLastOnesTree
   replace_file(std::filesystem::path(first.environment.at(study::kRestartDirVariable)) / "state",
                "1");
   replace_file(folder_ / "study/launcher/mirrors/0-1", "");  // it is never synced
+  replace_file(first.work_dir / (study::kNoteOfInputs + first.environment.at("QUORRA_CLAIM")), "");
   remove_all(folder_ / "unrelated");
 
   WorkDirs later = work_dirs();
   const JobSpec second = later.prepare({0, 2});
   EXPECT_EQ(second.environment.at(study::kRestartDirVariable),
             first.environment.at(study::kRestartDirVariable));
-  EXPECT_NO_THROW(study::check_inputs_are_as_left(later.work_dir({0, 2})));
+  EXPECT_EQ(second.work_dir, first.work_dir);
+  EXPECT_FALSE(is_symlink(second.work_dir / "../unrelated"));
 }
 
 TEST_F(WorkDirsTest, OnlyTheEndOfALogIsQuoted) {
