@@ -29,15 +29,17 @@ void DiskSpace::measure() {
 std::shared_ptr<File> DiskSpace::take_spare(const std::string& name) {
   const std::lock_guard lock(spare_mutex_);
   spare_bytes_ = 0;
+  std::shared_ptr<File> spare;
   try {
-    if (volume_.disk.open(kSpareFile)->has_other_names()) return nullptr;
+    spare = volume_.disk.open(kSpareFile);
+    if (spare->has_other_names()) return nullptr;
   } catch (const CorruptData&) {
     return nullptr;
   } catch (const DiskFault&) {
     return nullptr;
   }
   volume_.disk.rename(kSpareFile, name);
-  return volume_.disk.open(name);
+  return spare;
 }
 
 void DiskSpace::note_refusal() {

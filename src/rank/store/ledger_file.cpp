@@ -285,13 +285,15 @@ void LedgerFile::check_that_reads_work(bool at_any_cost) {
 
 // The last process may have died before its sync, or after one that failed. Null unless these
 // contents are on the medium.
-std::shared_ptr<File> LedgerFile::confirm_old_file(const Bytes& contents) {
+std::shared_ptr<File> LedgerFile::confirm_old_file(const Bytes& contents) try {
   if (contents_of(disk_, kName) != contents) return nullptr;
   const std::shared_ptr<File> old = disk_.open(kName);
   old->sync();
   old->drop_cache();
   disk_.sync_names();
   return contents_of(disk_, kName) == contents ? old : nullptr;
+} catch (const CorruptData&) {
+  return nullptr;
 }
 
 void LedgerFile::rewrite(ByteView more) {

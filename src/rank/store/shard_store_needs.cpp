@@ -20,6 +20,13 @@ bool ShardStore::may_rebuild(const protocol::LedgerState& ledger, Epoch epoch) c
   return true;
 }
 
+bool ShardStore::has_unscanned_own_file() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(files_, [](const auto& file) {
+    return file.second.partly_unscanned && !SharedFiles::is_shared(file.first);
+  });
+}
+
 std::string ShardStore::spare_archive_file(const protocol::LedgerState& ledger) const {
   std::map<std::string_view, Epoch> last_in;
   for (const auto& [epoch, archive] : archives_) last_in[archive->file_name()] = epoch;

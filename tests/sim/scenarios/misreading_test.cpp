@@ -52,6 +52,30 @@ TEST_P(Misreading, APinnedEpochOutlivesIt) {
   EXPECT_TRUE(study.try_read(pinned));
 }
 
+TEST_P(Misreading, APinnedEpochOutlivesItOnRanksThatKeepAShardOnlyForThat) {
+  Shape shape{.ranks = 2, .runs = 40};
+  shape.checkpoint_log_ratio = 0.1;
+  SimulatedStudy study(shape);
+  study.complete_runs(0, 12);
+  const View pinned = study.try_view(5s, 10min).value();
+  study.complete_runs(12, 40);
+  while (study.ranks.size() < 6) study.add_rank();
+  study.world.run_for(30s);
+  for (RankMachine& rank : study.ranks) rank.start();  // so that it is in no memory
+  study.world.run_for(5s);
+  const auto [way, restarts] = GetParam();
+  for (const size_t first : {0, 1}) {
+    study.ranks[first].disk().misreading = way;
+    study.ranks[first].disk().misread_prefix = "shard-";
+    if (restarts) study.ranks[first].start();
+  }
+  for (ShardId shard = 0; shard < shape.shards; ++shard) study.try_read(pinned, shard, 0);
+  study.world.run_for(10s);
+  for (RankMachine& rank : study.ranks) rank.disk().misreading = {};
+  study.world.run_for(3s);
+  EXPECT_TRUE(study.try_read(pinned));
+}
+
 INSTANTIATE_TEST_SUITE_P(EveryWay, Misreading,
                          testing::Combine(testing::ValuesIn(SimulatedDisk::kMisreadings),
                                           testing::Bool()));
