@@ -100,3 +100,24 @@ def test_years_that_cannot_be_told_or_weighed_are_refused(make_cluster: MakeClus
     ]:
         with pytest.raises(quorra.BadInput, match=fault):
             quorra.ask(cluster.dir, annual_maxima=column, fields=field)
+
+
+def test_a_year_is_one_however_it_is_written_and_doubtful_labels_are_refused(
+    make_cluster: MakeCluster,
+) -> None:
+    keys = {"cells": 1, "steps": 1, "return_periods": [10], "runs": {"count": 4}, **ONE_RANK}
+    keys |= {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
+    cluster = make_cluster(keys | {"fields": {"depth": {"keep_values": True}}})
+    table = {
+        "year": ["1991", "1992", "1991.0", "1.992e3"],
+        "season": ["Y1", "Y2", "y1", "y2"],
+        "event": 202_001_010_600_000_001 + np.arange(4),
+        "rate": [0.1] * 4,
+    }
+    (cluster.home / "events.csv").write_text(csv(table))
+    send_runs(cluster.up(), np.ones((4, 1)))
+    assert_allclose(quorra.ask(cluster.dir, annual_maxima="year", thresholds=0.5).depth_rate, 0.2)
+    with pytest.raises(quorra.BadInput, match='run 2 has "y1" for season'):
+        quorra.ask(cluster.dir, annual_maxima="season")
+    with pytest.raises(quorra.BadInput, match="too many digits"):
+        quorra.ask(cluster.dir, where="event == 202001010600000002")

@@ -12,7 +12,7 @@ import pytest
 import xarray
 
 import quorra
-from support.cluster import TIMEOUT_S, Cluster
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster
 
 NX, NY, STEPS = 12, 10, 2
 STUDY = {
@@ -182,3 +182,15 @@ def test_a_doubtful_footprint_is_refused(
     write, words = MISTAKEN[kind]
     done = feed(cluster, write())[1]
     assert done.returncode == 2 and words in done.stderr, done.stderr
+
+
+def test_a_window_may_have_longitudes_that_differ_by_360(
+    make_cluster: MakeCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    mesh = {"shape": [NX, NY], "origin": [100, 50], "spacing": [2, 4], "units": "degrees"}
+    cluster = make_cluster(STUDY | {"mesh": mesh}).up()
+    run, done = feed(cluster, raster(WINDOW, -360))
+    assert done.returncode == 0, done.stderr
+    values = quorra.open(cluster.dir).depth_values.sel(run=run)
+    np.testing.assert_array_equal(values[:, WINDOW.ravel()], depths(WINDOW.ravel()))

@@ -51,11 +51,12 @@ def collected(polygons: Any) -> Any:
     return whole
 
 
-def outline(file: str, step: int, level: float, name: str = "depth_p50") -> Any:
+def outline(file: str, step: int, level: float, name: str = "depth_p50", unit: float = 1) -> Any:
     source = ogr.Open(file)
     layer = source.GetLayerByName(name)
     features = [one for one in layer if (one["step"], one["above"]) == (step, level)]
-    assert all(one["area"] == pytest.approx(one.geometry().Area(), abs=1e-6) for one in features)
+    for one in features:
+        assert one["area"] * unit**2 == pytest.approx(one.geometry().Area(), abs=1e-6)
     whole = collected(one.geometry() for one in features)
     assert whole.IsValid()
     return whole
@@ -140,7 +141,7 @@ def test_a_grid_in_other_units_than_its_system_lands_in_its_place(
     np.testing.assert_array_equal(
         raster.ReadAsArray()[::-1], np.kron(depths.reshape(3, 3), np.ones((2, 2)))
     )
-    whole = outline(export(cluster, "a.gpkg", "--map=depth_p50", "--above=0"), 0, 0)
+    whole = outline(export(cluster, "a.gpkg", "--map=depth_p50", "--above=0"), 0, 0, unit=1000)
     assert whole.GetEnvelope() == (452_000, 455_000, 206_000, 209_000)
     assert [[ring.GetPointCount() for ring in one] for one in whole] == [[7, 5]]
 

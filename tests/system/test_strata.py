@@ -32,6 +32,10 @@ def stratified(make_cluster: MakeCluster, **weights: Any) -> Cluster:
     tables = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"], **weights}}
     cluster = make_cluster(study | tables | ONE_RANK | {"runs": {"count": RUNS}})
     table = {"band": [f"band {one}" for one in STRATUM], "chance": CHANCE, "rate": RATE}
+    spellings = ["{}", "{}.0", "Band {}", "band {}"]
+    table["typed"] = [
+        spellings[run % 20 // 10 + run % 2 * 2].format(run % 10) for run in range(RUNS)
+    ]
     (cluster.home / "events.csv").write_text(csv(table))
     return cluster
 
@@ -62,6 +66,10 @@ def test_strata_can_be_named_after_the_runs_have_counted(make_cluster: MakeClust
     cluster.quorra("export", cluster.home / "all.nc")
     assert_array_equal(interval(xarray.load_dataset(cluster.home / "all.nc"), "depth"), exact)
     assert_array_equal(interval(quorra.ask(cluster.dir, where="run >= 0"), "depth"), exact)
+
+    cluster.revise({"weights": {"strata": "typed"}})
+    cluster.quorra("reweight", cluster.study_file)
+    assert_array_equal(interval(quorra.open(cluster.dir), "depth"), exact)
 
 
 @pytest.mark.parametrize(

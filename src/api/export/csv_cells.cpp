@@ -1,7 +1,5 @@
 #include "api/export/csv_cells.h"
 
-#include <regex>
-
 namespace quorra::api {
 namespace {
 
@@ -13,9 +11,14 @@ size_t sets_of_weights(const Contents& contents) {
 
 // A spreadsheet would take some texts for formulas. In much of Europe, it splits them at a ';'.
 std::string as_text(const std::string& text) {
-  static const std::regex kFormula("(^|;)( *[-=+@\t\r])");
-  if (text.find_first_of("-=+@\t\r") == text.npos) return in_quotes(text);
-  return in_quotes(std::regex_replace(text, kFormula, "$1'$2"));
+  constexpr std::string_view kFormulaStarts = "-=+@\t\r";
+  std::string safe;
+  for (size_t at = 0; at < text.size(); safe += text[at++]) {
+    const size_t first =
+        at == 0 || text[at - 1] == ';' ? text.find_first_not_of(' ', at) : text.npos;
+    if (first != text.npos && kFormulaStarts.find(text[first]) != text.npos) safe += '\'';
+  }
+  return in_quotes(safe);
 }
 
 std::string as_number(double value, const study::Field& field) {

@@ -128,7 +128,7 @@ void SetAside::side_files_of(const fs::path& file) {
   for (const char* ending : {".aux", ".aux.xml", ".ovr", ".msk", "-wal", "-shm", "-journal"})
     sides.push_back(fs::path(file) += ending);
   for (const fs::path& side : sides) {
-    if (side.extension() != ".aux" || is_erdas(side)) move({side, side.string() + ".old", true});
+    if (side.extension() != ".aux" || is_erdas(side)) keep(side);
   }
 }
 

@@ -42,8 +42,10 @@ class SetAside {
 
   // For a part of the earlier export, which is removed in the end. Throws std::runtime_error.
   void own(const std::filesystem::path& file);
+  // Keeps it, with .old after its name.
+  void keep(const std::filesystem::path& file) { move({file, file.string() + ".old", true}); }
   // For whatever other programs have left beside it: pyramids, statistics and pending edits. Those
-  // are kept, with .old after their names.
+  // are kept.
   void side_files_of(const std::filesystem::path& file);
 
  private:

@@ -8,6 +8,7 @@
 #include "api/client/definition.h"
 #include "api/export/archive/plan.h"
 #include "api/export/blocks.h"
+#include "api/export/destination.h"
 #include "api/export/draft.h"
 #include "api/export/file_seal.h"
 #include "api/export/flat_maps.h"
@@ -111,29 +112,14 @@ void fetch_weights(ApiClient& client, Contents& contents) {
   }
 }
 
-void check_xdmf_names(const ExportOptions& options, const fs::path& arrays) {
-  if (is_there(arrays) && !holds_xdmf_arrays(arrays)) {
-    throw UserError(
-        fmt::format("{} needs {} for its arrays, and that is not from an earlier export.\n  No "
-                    "file was changed. Move it away, or choose another name.",
-                    options.file.string(), arrays.string()));
-  }
-  const fs::path namesake =
-      fs::path(options.file)
-          .replace_extension(options.file.extension() == ".xmf" ? ".xdmf" : ".xmf");
-  if (is_there(arrays) && is_there(namesake)) {
-    throw UserError(
-        fmt::format("{} needs {} for its arrays, and that holds those of {}.\n  No file was "
-                    "changed. Remove that export, or choose another name.",
-                    options.file.string(), arrays.string(), namesake.string()));
-  }
-}
-
 // `draft` has the whole of the format's arrays.
 void put_in_place(const Draft& draft, const Format& format, const Contents& contents) {
   const ExportOptions& options = contents.options;
   const fs::path arrays = format.arrays_of(options.file);
   SetAside earlier;
+  if (format.create == create_geopackage &&
+      foreign_tables(options.file).value_or(ForeignTables()).has_added_columns)
+    earlier.keep(options.file);
   if (format.flat) earlier.side_files_of(options.file);
   std::optional<Draft> description;
   if (format.is_xdmf()) {
@@ -178,6 +164,9 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   const study::Study study =
       study::study_of(published ? published->definition : directory.definition(), directory);
   const Format format = format_of(options);
+  const fs::file_time_type replaces = version_of(options.file);
+  const bool may_be_the_users = !options.only_nearest && !is_maps_file(options.file, directory);
+  if (may_be_the_users) spare_inputs(options, study), check_destination(options);
   const auto answer =
       is_a_question(study, options) ? std::make_unique<Answer>(directory, study, options) : nullptr;
   WindowedStudy part =
@@ -189,7 +178,6 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
        is_maps_file(options.file, directory)},
       part, options, format);
   const study::Layout& layout = directory.layout();
-  const fs::file_time_type replaces = version_of(options.file);
   const nlohmann::json snapshot = client.get("/v1/snapshot");
   const std::jthread pin = keep_pinned(directory, snapshot);
   if (has_been_edited(client, published)) return std::nullopt;
@@ -250,7 +238,6 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
 
   guard_against_strangers();
   calm_hdf5();
-  if (format.is_xdmf()) check_xdmf_names(options, arrays);
   // The ranks work this out while the file is being laid out.
   auto judged = std::async(std::launch::async, [&] {
     return answer ? Json() : fetch_accuracy(directory, contents, hurry);
@@ -284,6 +271,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                                 options.file.string()));
   }
   if (has_been_edited(client, published)) return std::nullopt;
+  if (may_be_the_users && version_of(options.file) != replaces) check_destination(options);
   put_in_place(draft, format, contents);
   return Exported{identity,
                   published,
@@ -349,10 +337,10 @@ Exported export_archive(const fs::path& archive, const ExportOptions& options) t
   const fs::path arrays = format.arrays_of(options.file);
   if (is_same_file(archive, options.file) || is_same_file(archive, arrays))
     throw UserError("that would replace the archive.\n  Give the export another name.");
+  check_destination(options);
   const ArchivePlan plan(archive, options);
   const Contents& contents = plan.contents;
   make_room(arrays, format.has_maps() ? map_bytes(contents) : 0);
-  if (format.is_xdmf()) check_xdmf_names(options, arrays);
   const Draft draft(arrays);
   const auto file = format.create(draft.path(), contents);
   plan.archive.write(contents, *file);

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <sqlite3.h>
 
+#include "api/export/destination.h"
 #include "api/export/draft_vfs.h"
 #include "api/export/outlines.h"
 #include "api/export/whole_maps.h"
 #include "platform/base/errors.h"
+#include "platform/os/held_folder.h"
 #include "study/dry_value.h"
 #include "study/mesh/measuring.h"
 
@@ -40,6 +42,10 @@ INSERT INTO gpkg_spatial_ref_sys VALUES
 CREATE TABLE study (fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, name TEXT, value TEXT);
 INSERT INTO gpkg_contents (table_name, data_type, identifier) VALUES ('study', 'attributes', 'study');
 )";
+
+constexpr char kLayerColumns[] =
+    "(fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, geom POLYGON, above DOUBLE, step MEDIUMINT, "
+    "time DOUBLE, area DOUBLE";
 
 class Database {
  public:
@@ -109,13 +115,17 @@ class GeopackageFile final : public WholeMaps {
       : WholeMaps(contents), outliner_(PlanView::of(contents)), database_(path) {
     database_.run_all(kTables);
     add_system(*study::reference_system({.units = "degrees", .crs = "EPSG:4326"}, "PROJ"));
-    if (const auto system = system_of(place_in(contents))) system_ = add_system(*system);
+    if (const auto system = system_of(place_in(contents)))
+      system_ = add_system(*system), scale_ = system->scale;
   }
 
   void close() override {
     for (const FlatMap& map : flat_maps(contents())) add_layer(map);
     for (const auto& [name, text] : facts_with_runs(contents()))
       database_.run("INSERT INTO study VALUES (NULL, ?, ?)", name, text);
+    const study::MeshSpec& mesh = *place_in(contents()).mesh;
+    database_.run("INSERT INTO study VALUES (NULL, 'area_units', ?)",
+                  (mesh.in_degrees() ? "m" : mesh.units) + "2");
     database_.run_all("COMMIT");
   }
 
@@ -146,7 +156,7 @@ class GeopackageFile final : public WholeMaps {
     double area = 0;
     for (Ring& ring : polygon) {
       for (Point& point : ring)
-        point = study::flattened(point[0], point[1], *place_in(contents()).mesh);
+        point = study::flattened(point[0] / scale_, point[1] / scale_, *place_in(contents()).mesh);
       area += signed_area(ring);
     }
     return area;
@@ -154,12 +164,7 @@ class GeopackageFile final : public WholeMaps {
 
   void add_layer(const FlatMap& map) {
     const std::string table = in_quotes(map.name);
-    database_.run_all(
-        fmt::format(
-            "CREATE TABLE {} (fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, geom POLYGON, "
-            "above DOUBLE, step MEDIUMINT, time DOUBLE, area DOUBLE)",
-            table)
-            .c_str());
+    database_.run_all(fmt::format("CREATE TABLE {} {})", table, kLayerColumns).c_str());
     database_.run(
         "INSERT INTO gpkg_contents (table_name, data_type, identifier, description, srs_id) "
         "VALUES (?1, 'features', ?1, ?2, ?3)",
@@ -196,9 +201,32 @@ class GeopackageFile final : public WholeMaps {
   const Outliner outliner_;
   Database database_;
   int32_t system_ = kNoSystem;
+  double scale_ = 1;  // by which the outlines' points differ from the mesh's
 };
 
 }  // namespace
+
+// A GIS adds tables of its own that hold nothing of the user's, such as indices.
+std::optional<ForeignTables> foreign_tables(const std::filesystem::path& file) {
+  const std::string query = fmt::format(
+      "SELECT name, sql GLOB '* {0},*' FROM sqlite_master WHERE type IN ('table', 'view') "
+      "AND name NOT GLOB 'gpkg_*' AND name NOT GLOB 'sqlite_*' AND name NOT GLOB 'rtree_*' "
+      "AND sql NOT GLOB '* {0})' "
+      "AND sql NOT GLOB 'CREATE TABLE study (fid * NOT NULL, name TEXT, value TEXT)'",
+      kLayerColumns);
+  ForeignTables tables;
+  const auto add = [](void* found, int, char** row, char**) {
+    auto& [added, has_added_columns] = *static_cast<ForeignTables*>(found);
+    *row[1] == '1' ? void(has_added_columns = true) : added.push_back(row[0]);
+    return 0;
+  };
+  sqlite3* database = nullptr;
+  const bool is_read =
+      sqlite3_open_v2(reach(file).c_str(), &database, SQLITE_OPEN_READONLY, nullptr) == SQLITE_OK &&
+      sqlite3_exec(database, query.c_str(), add, &tables, nullptr) == SQLITE_OK;
+  sqlite3_close(database);
+  return is_read ? std::optional(tables) : std::nullopt;
+}
 
 std::unique_ptr<MapFile> create_geopackage(const std::filesystem::path& path,
                                            const Contents& contents) {

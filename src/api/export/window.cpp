@@ -19,8 +19,20 @@ Window cut_down(study::PlaceSpec& place, const std::vector<double>& bounds) {
       return whole.centre(index * (axis ? shape[0] : 1), axis);
     };
     const auto indices = std::views::iota(0u, uint32_t(shape[axis]));
-    const auto first = std::ranges::lower_bound(indices, bounds[axis], {}, at);
-    const auto end = std::ranges::upper_bound(indices, bounds[axis + 2], {}, at);
+    auto first = indices.end(), end = indices.end();
+    for (const double turn : {-360, 0, 360}) {
+      if (turn != 0 && (axis == 1 || !whole.in_degrees())) continue;
+      const auto from = std::ranges::lower_bound(indices, bounds[axis] + turn, {}, at);
+      const auto to = std::ranges::upper_bound(indices, bounds[axis + 2] + turn, {}, at);
+      if (from == to) continue;
+      if (first != end && from > end) {
+        throw UserError(fmt::format(
+            "--window takes in both ends of the grid of \"{}\", which meet at longitude {:.12g}, "
+            "so nothing was exported.\n  Export a window on each side.",
+            place.name, whole.origin[0]));
+      }
+      first = std::min(first, from), end = to;
+    }
     if (end - first <= whole.at_nodes) {
       throw UserError(fmt::format(
           "--window has no {0} of \"{1}\" in it, so nothing was exported.\n  Its {2} is from "

@@ -283,13 +283,13 @@ std::vector<uint32_t> read_strata(TomlTable& keys, const WeightTable& given) {
   std::string name;
   keys.get("strata", name);
   const size_t column = named_column(keys, "strata", given, name);
-  std::map<std::string_view, uint32_t> numbers;
+  std::map<std::string, uint32_t> numbers;
   std::vector<uint32_t> strata;
   for (size_t row = 0; row < given.table.rows.size(); ++row) {
     const std::string_view label = given.table.rows[row][column];
     if (label.empty()) given.refuse(row, column, ".\n  Give each event the name of its stratum.");
     strata.insert(strata.end(), given.repeats,
-                  numbers.emplace(label, numbers.size()).first->second);
+                  numbers.emplace(in_lower_case(label_of(label)), numbers.size()).first->second);
   }
   if (2 * numbers.size() > given.table.rows.size()) {
     keys.refuse("strata",

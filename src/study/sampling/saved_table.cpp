@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <regex>
 #include <set>
 #include <span>
@@ -12,7 +13,6 @@
 #include "platform/base/codec.h"
 #include "platform/base/errors.h"
 #include "platform/base/text.h"
-#include "study/sampling/table.h"
 
 namespace quorra::study {
 namespace {
@@ -79,15 +79,20 @@ bool is_total(const CsvRow& row) {
   return label.find_first_of("0123456789") == label.npos && matches(label, kLabel);
 }
 
-// Names have none of these in them, so the first row tells.
+// The first row tells, since names seldom have these in them, and then mostly in quotes.
 char separator_of(std::string_view text) {
   const size_t start = text.find_first_not_of(",; \t\n");
   if (start == text.npos) return ',';
   const size_t begin = text.rfind('\n', start) + 1;
-  const std::string_view names = text.substr(begin, text.find('\n', start) - begin);
-  for (const char separator : {',', ';', '|'}) {
-    if (names.find(separator) != names.npos) return separator;
+  std::string names;
+  for (bool is_quoted = false;
+       const char letter : text.substr(begin, text.find('\n', start) - begin)) {
+    is_quoted ^= letter == '"';
+    names += is_quoted ? '"' : letter;
   }
+  const auto count = [&](char letter) { return std::ranges::count(names, letter); };
+  if (const char commonest = std::ranges::max({',', ';', '|'}, {}, count); count(commonest) > 0)
+    return commonest;
   return names.substr(0, names.find_last_not_of(" \t") + 1).find('\t') != names.npos ? '\t' : ',';
 }
 
@@ -103,7 +108,9 @@ std::string quoted(const std::string& field) {
 
 class Sheet {
  public:
-  Sheet(std::string text, std::string_view source, bool keep_index = false) : source_(source) {
+  enum Use : uint8_t { kRuns, kNumbers, kLayer };
+
+  Sheet(std::string text, std::string_view source, Use use = kRuns) : source_(source) {
     check_encoding(text, source);
     if (text.starts_with("sep=") && text.find('\n') == 5) text.erase(0, 5);  // a hint to Excel
     separator_ = separator_of(text);
@@ -114,20 +121,24 @@ class Sheet {
     });
     if (rows_.empty()) return;
     if (names()[0].starts_with("# ")) names()[0].erase(0, 2);  // as NumPy writes them
-    if (keep_index && has_index()) names()[0] = kIndexColumn;
+    if (use == kNumbers && has_index()) names()[0] = kIndexColumn;
     drop_unnamed_columns();
-    check_names(names(), fmt::format("line {} of {}", rows_[0].line, source));
+    if (use != kLayer) check_names(names(), fmt::format("line {} of {}", rows_[0].line, source));
     for (const CsvRow& row : values()) {
+      if (use == kLayer) check_quotes(row);
       if (row.fields.size() == names().size()) continue;
-      refuse(row,
-             fmt::format("has {} values, but line {} names {} columns", row.fields.size(),
-                         rows_[0].line, names().size()),
-             "The names must be in the first row, with one row for each run below it and nothing "
-             "else. Between commas, numbers need decimal points.");
+      refuse(
+          row,
+          fmt::format("has {} values, but line {} names {} columns", row.fields.size(),
+                      rows_[0].line, names().size()),
+          fmt::format("The names must be in the first row, with one row for each {} below it and "
+                      "nothing else. Between commas, numbers need decimal points.",
+                      use == kLayer ? "feature" : "run"));
     }
   }
 
   void doubt_points() { doubts_points_ = true; }
+  const std::vector<CsvRow>& rows() const { return rows_; }
 
   // Returns the columns that hold numbers.
   std::vector<size_t> mend_numbers(const std::vector<std::string>& text_columns) {
@@ -180,6 +191,20 @@ class Sheet {
     throw UserError(fmt::format("line {} of {} {}: {:.80}\n  {}", row.line, source_, fact,
                                 fmt::to_string(fmt::join(row.fields, std::string(1, separator_))),
                                 remedy));
+  }
+
+  // A stray quote that a later one closes takes in whole rows, and leaves the row as wide as it
+  // was.
+  void check_quotes(const CsvRow& row) {
+    for (const std::string& value : row.fields) {
+      size_t lines = 0;
+      for (size_t at = 0; (at = value.find('\n', at)) != value.npos;) lines += value[++at] != '\n';
+      if (lines == 0 ||
+          size_t(std::ranges::count(value, separator_)) != lines * (names().size() - 1))
+        continue;
+      refuse(row, "opens a quote that takes in the rows below it",
+             "Close it, or remove it. If the text is meant so, put it on one line.");
+    }
   }
 
   // The rows' labels, which pandas and R put before all the other columns.
@@ -342,9 +367,34 @@ std::string plain_csv(std::string_view bytes, std::string_view source,
 }
 
 std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source) {
-  Sheet sheet(as_plain_text(bytes), source, /*keep_index=*/true);
+  Sheet sheet(as_plain_text(bytes), source, Sheet::kNumbers);
   sheet.mend_numbers({});
   return sheet.text(/*keep_lines=*/true);
+}
+
+std::vector<CsvRow> rows_of_layer(std::string_view bytes, std::string_view source,
+                                  const std::vector<std::string>& numbers) {
+  Sheet sheet(as_plain_text(bytes), source, Sheet::kLayer);
+  if (sheet.rows().empty()) return {};
+  std::vector<std::string> texts = sheet.rows()[0].fields;
+  std::erase_if(texts, [&](const std::string& name) {
+    return std::ranges::count(numbers, in_lower_case(name), in_lower_case) > 0;
+  });
+  sheet.doubt_points();
+  sheet.mend_numbers(texts);
+  return sheet.rows();
+}
+
+std::string label_of(std::string_view value) {
+  const double number = parse_number(value).value_or(NAN);
+  if (std::abs(number) < 0x1p53) return fmt::to_string(number + 0.0);  // which is never -0
+  if (value.ends_with(".0") && std::isfinite(number)) value.remove_suffix(2);
+  return std::string(value);
+}
+
+std::string in_lower_case(std::string text) {
+  for (char& letter : text) letter = char(std::tolower(uint8_t(letter)));
+  return text;
 }
 
 void check_points_are_decimal(std::string_view bytes, std::string_view source,

@@ -36,7 +36,7 @@ class Footprint:
         elif step.centres is self._placed_by:
             return
         else:
-            ids, self._placed_by = self._of_window(path, step.centres()), step.centres
+            ids, self._placed_by = self._of_window(path, self.on_grid(step.centres())), step.centres
         if self._has_begun and not np.array_equal(ids, self.ids):
             raise BadInput(
                 f"{path} has other cells of '{self._name}' than the arrays before it, or another "
@@ -44,6 +44,13 @@ class Footprint:
                 "every step."
             )
         self.ids, self._has_begun = ids, True
+
+    def on_grid(self, centres: Any) -> Any:
+        """With the longitudes that the study's grid has, since those that differ by 360 are one."""
+        if centres is None or not (self._field.get("in_degrees") and "grid" in self._field):
+            return centres
+        west = self._field["first_centre"][0] - self._field["spacing"][0] / 2
+        return np.c_[centres[:, 0] - 360 * ((centres[:, 0] - west) // 360), centres[:, 1:]]
 
     def _listed(self, path: Path, given: Any) -> Any:
         ids, cells = np.ma.filled(np.ma.asarray(given, float), np.nan).ravel(), self._field["cells"]

@@ -167,7 +167,9 @@ class Source:
     def centres_to_attach(self) -> Any:
         """With their longitudes as the study's mesh has them."""
         if self.footprint.ids is not None:  # which only the study's mesh can check
-            return None if self._wanted[0].in_degrees is None else self.centres
+            return (
+                None if self._wanted[0].in_degrees is None else self.footprint.on_grid(self.centres)
+            )
         return None if self.centres is None else self._as_studys(self.centres)
 
     def ids(self) -> Any:

@@ -85,6 +85,14 @@ std::optional<std::vector<double>> numbers_of(const study::ParameterTable& param
   const size_t index = std::ranges::find(parameters.names, name) - parameters.names.begin();
   if (index == parameters.names.size() || parameters.type_of(index) == study::ColumnType::kText)
     return std::nullopt;
+  for (size_t run = 0; run < parameters.rows.size(); ++run) {
+    const int64_t whole = study::parse_whole(parameters.rows[run][index]).value_or(0);
+    if (std::abs(double(whole)) < 0x1p53) continue;
+    throw UserError(fmt::format(
+        "run {} has {} = {}, which has too many digits for a question to tell it from its "
+        "neighbours.\n  Choose the runs by their ids, as in \"run == {}\".",
+        run, name, whole, run));
+  }
   return parameters.numbers(index);
 }
 

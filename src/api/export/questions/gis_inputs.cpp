@@ -5,11 +5,13 @@
 
 #include "api/export/draft.h"
 #include "platform/http/framing.h"
+#include "platform/os/files.h"
 #include "platform/os/process.h"
 #include "study/config/reference_system.h"
 #include "study/mesh/globe.h"
 #include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
+#include "study/sampling/saved_table.h"
 
 namespace quorra::api {
 namespace {
@@ -41,8 +43,8 @@ std::vector<double> next_numbers(Decoder& decoder, size_t count) {
   return numbers;
 }
 
-// From well-known binary that is flat, straight and little-endian. Of a collection, only the parts
-// with the most dimensions are taken.
+// From well-known binary that is flat, straight and little-endian, and whose parts do not overlap.
+// Of a collection, only the parts with the most dimensions are taken.
 void add_geometry(Decoder& wkb, study::Shape& shape) {
   enum : uint8_t { kPoint = 1, kLine, kPolygon };
   wkb.next<uint8_t>();
@@ -59,10 +61,31 @@ void add_geometry(Decoder& wkb, study::Shape& shape) {
   }
 }
 
+std::string path_of(const Descriptor& file) {
+  return fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
+}
+
+// The rows of a CSV file, each with its line. GDAL's own reader loses rows after a stray quote.
+// Null for any other file.
+nlohmann::json rows_in(const std::filesystem::path& file, std::vector<std::string> numbers) {
+  const std::string ending = study::in_lower_case(file.extension());
+  if (ending != ".csv" && ending != ".tsv" && ending != ".psv") return nullptr;
+  const std::optional<std::string> bytes = read_file(file);
+  if (!bytes || bytes->empty()) return nullptr;  // Python says which
+  numbers.insert(numbers.end(), {"x", "y", "easting", "northing"});
+  auto rows = nlohmann::json::array();
+  for (const auto& [line, fields] : study::rows_of_layer(*bytes, file.string(), numbers))
+    rows.push_back({line, fields});
+  return rows;
+}
+
 void read_layer(const Question& question, const study::PlaceSpec& place,
                 const std::vector<std::string>& columns, std::vector<std::string>& notes,
                 Features& features, std::vector<study::Shape>& shapes) {
-  std::vector<std::string> words = {"features", question.at, question.layer, question.id};
+  const Descriptor rows(::memfd_create("rows", MFD_CLOEXEC));
+  write_at(rows, 0, bytes_of(rows_in(question.at, columns).dump()));
+  std::vector<std::string> words = {"features", question.at, path_of(rows), question.layer,
+                                    question.id};
   words.insert(words.end(), columns.begin(), columns.end());
   ask_python(words, place, notes, [&](const http::Framed& answer) {
     answer.header.at("names").get_to(features.names);
@@ -157,9 +180,8 @@ study::CellMeasure read_cell_data(const std::string& source, const study::PlaceS
     write_at(positions, 0, std::as_bytes(std::span(points)));
   }
   study::CellMeasure data;
-  ask_python({"data", source, std::to_string(place.cells),
-              fmt::format("/proc/{}/fd/{}", ::getpid(), positions.get())},
-             place, notes, [&](const http::Framed& answer) {
+  ask_python({"data", source, std::to_string(place.cells), path_of(positions)}, place, notes,
+             [&](const http::Framed& answer) {
                Decoder rest(answer.arrays);
                data.values = next_numbers(rest, place.cells);
              });

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "study/sampling/saved_table.h"
+
 namespace quorra::api {
 namespace {
 
@@ -20,10 +22,17 @@ EventsOfYears events_of_years(const std::string& name, const study::ParameterTab
         name, fmt::join(parameters.names, ", ")));
   }
   EventsOfYears years;
+  std::map<std::string, std::string> spellings;
   for (RunId run = 0; run < weights.rates.at(0).size(); ++run) {
     if (std::ranges::all_of(weights.rates, [&](const auto& rates) { return rates[run] == 0; }))
       continue;
-    const std::string year(parameters.rows[run][column]);
+    const std::string year = study::label_of(parameters.rows[run][column]);
+    const std::string& first = spellings.emplace(study::in_lower_case(year), year).first->second;
+    if (year.empty() || year != first) {
+      throw UserError(fmt::format(
+          "run {} has \"{}\" for {}{}, so its year is in doubt.\n  Give each year one name.", run,
+          year, name, year.empty() ? "" : fmt::format(", and an earlier run has \"{}\"", first)));
+    }
     std::vector<RunId>& events = years[{scenarios.of(run), year}];
     events.push_back(run);
     for (const std::vector<double>& rates : weights.rates) {
