@@ -10,3 +10,6 @@ After an edit elsewhere, the host keeps a `maps.nc` that has a withdrawn run, an
 **Fix.** What a host hears from others is remembered, and written as soon as it can be. The exchange goes on, so the supervisor acts on what it has heard. A command's own changes must still be written, in order, or it fails.
 
 **Test.** `ReplicatedMap.AnItemThatCannotBeWrittenHoldsUpNoOtherAndIsWrittenLater` and `RosterTest.ADraftIsStoredThoughWhatItHeardFromOthersCannotBe`.
+
+**Likewise,** the first reader of a study that `quorra up` had started needed a new roster item, and failed on a full disk. Each start now makes that item.
+`test_full_disk_starts.py` shows it. Its other test is an open bug: an edit that was accepted on a full disk cannot be cached, so the next start takes it for a new one, which it cannot store.

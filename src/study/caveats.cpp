@@ -80,7 +80,35 @@ std::string about_doubtful_ends(const std::vector<const Field*>& fields, const W
       fmt::join(names, ", "));
 }
 
+std::string about_missing_events(const std::vector<const Field*>& fields, const Weights& weights,
+                                 double rate) {
+  const auto has_rates = [&](const Field* field) { return weights.give_rates_to(field->name); };
+  if (rate == 0 || std::ranges::none_of(fields, has_rates)) return "";
+  return fmt::format(
+      "Runs with a rate of up to {:.3g} a year are missing, so return levels and rates may be too "
+      "mild. The maps *_level_upper or *_level_lower allow for them.",
+      rate);
+}
+
 }  // namespace
+
+double most_missing_rate(const Layout& layout, const Weights& weights,
+                         std::span<const RunId> manifest) {
+  if (weights.return_periods.empty()) return 0;
+  std::vector<bool> is_in_maps(weights.rates.front().size());
+  for (const RunId run : manifest) {
+    if (run < is_in_maps.size()) is_in_maps[run] = !weights.withdraw(run);
+  }
+  long double most = 0;
+  for (const std::vector<double>& rates : weights.rates) {
+    std::vector<long double> missing(layout.scenarios.count());
+    for (RunId run = 0; run < rates.size(); ++run) {
+      if (!is_in_maps[run]) missing[layout.scenarios.of(run)] += rates[run];
+    }
+    most = std::max(most, std::ranges::max(missing));
+  }
+  return double(most);
+}
 
 std::string about_old_dry_rule(const Layout& layout, const std::vector<std::string>& fields) {
   if (!layout.dry_marks.empty()) return "";
@@ -103,14 +131,15 @@ std::string about_old_dry_rule(const Layout& layout, const std::vector<std::stri
 }
 
 std::string caveats(const Layout& layout, const Weights& weights,
-                    const std::vector<std::string>& fields) {
+                    const std::vector<std::string>& fields, double missing_rate) {
   std::vector<const Field*> chosen;
   for (const Field& field : layout.fields) {
     if (fields.empty() || std::ranges::count(fields, field.name)) chosen.push_back(&field);
   }
   std::vector<std::string> all = {
-      about_withdrawn_runs(chosen, weights), about_dry_marks(chosen, layout),
-      about_old_dry_rule(layout, fields), about_doubtful_ends(chosen, weights)};
+      about_missing_events(chosen, weights, missing_rate), about_withdrawn_runs(chosen, weights),
+      about_dry_marks(chosen, layout), about_old_dry_rule(layout, fields),
+      about_doubtful_ends(chosen, weights)};
   std::erase(all, "");
   return fmt::to_string(fmt::join(all, " "));
 }

@@ -249,7 +249,7 @@ def test_the_feed_works_in_a_folder_whose_name_is_in_latin_1(make):
 
 def test_a_run_that_extend_has_added_can_be_withdrawn(make):
     cluster = make(WEIGHTED)
-    cluster.revise({"runs": {"count": 2 if TRIGGER else 4}})
+    cluster.revise({"runs": {"count": 2 if TRIGGER else 4}, "weights": {"partial": True}})
     cluster.up()
     cluster.quorra("extend", 4)
     cluster.run()

@@ -78,7 +78,8 @@ class CsvFile final : public MapFile {
   }
 
   std::string caveats_of(const study::Field& field) const {
-    return study::caveats(contents_.layout, contents_.study.weights, {field.name});
+    return study::caveats(contents_.layout, contents_.study.weights, {field.name},
+                          contents_.most_missing_rate());
   }
 
   // A table has nowhere else to say it, and its rows may be filtered.

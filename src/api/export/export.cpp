@@ -60,22 +60,6 @@ study::ParameterTable parameters_of(const std::vector<RunId>& runs, const study:
   return table;
 }
 
-// Whoever exports one map does not see missing_rate beside it.
-void warn_of_missing_rate(const Contents& contents) {
-  const auto has_rates = [&](const study::FieldSpec& field) {
-    return contents.study.weights.give_rates_to(field.name);
-  };
-  if (std::ranges::none_of(contents.fields, has_rates)) return;
-  QUORRA_CHECK(!contents.missing_rates.empty());
-  if (const double most = std::ranges::max(contents.missing_rates); most > 0) {
-    fmt::print(
-        stderr,
-        "warning: runs with a rate of up to {:.3g} a year are missing, so return levels and rates "
-        "may be too mild. The maps *_level_upper or *_level_lower allow for them.\n",
-        most);
-  }
-}
-
 std::string fetch_sensitivity_warning(ApiClient& client, const Contents& contents) {
   std::vector<std::string> all;
   for (const study::FieldSpec& field : contents.fields) {
@@ -130,7 +114,6 @@ void put_in_place(const Draft& draft, const Format& format, const Contents& cont
   }
   draft.move_into_place();
   if (description) description->move_into_place();
-  if (format.create != create_netcdf && format.has_maps()) warn_of_missing_rate(contents);
 }
 
 Contents plan_from(const Archive& archive, const WindowedStudy& part,

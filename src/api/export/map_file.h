@@ -229,6 +229,9 @@ struct Contents {
                   own->size,
                   saved->columns};
   }
+  double most_missing_rate() const {
+    return missing_rates.empty() ? 0 : std::ranges::max(missing_rates);
+  }
   const estimator::Scenarios& scenarios() const { return study.design.scenarios; }
   // One for each map of this kind that a field has at each step.
   std::vector<double> arguments(const study::Field& field, estimator::Statistic::Kind kind) const {
@@ -318,9 +321,10 @@ struct Contents {
 inline std::string warning_about(const Contents& contents) {
   std::vector<std::string> names;
   for (const study::FieldSpec& field : contents.fields) names.push_back(field.name);
-  std::vector<std::string> all = {contents.verdict.outside > 0 ? contents.verdict.text : "",
-                                  study::caveats(contents.layout, contents.study.weights, names),
-                                  contents.question_warning};
+  std::vector<std::string> all = {
+      contents.verdict.outside > 0 ? contents.verdict.text : "",
+      study::caveats(contents.layout, contents.study.weights, names, contents.most_missing_rate()),
+      contents.question_warning};
   if (contents.lacks_parameters) {
     all.emplace_back(
         "The runs' parameters are left out, since their design.table could not be found.");

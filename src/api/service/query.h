@@ -33,7 +33,8 @@ struct Snapshot {
   // Those, and any `warning` about the fields of these names, or about all if none is given.
   Json describe(const study::Layout& layout, const std::vector<std::string>& fields = {}) const {
     Json members = describe();
-    if (std::string warning = study::caveats(layout, *weights, fields); !warning.empty())
+    const double missing = study::most_missing_rate(layout, *weights, manifest);
+    if (std::string warning = study::caveats(layout, *weights, fields, missing); !warning.empty())
       members["warning"] = std::move(warning);
     return members;
   }

@@ -95,13 +95,16 @@ std::string write_report(api::ApiClient& api, const study::StudyDirectory& direc
                 paragraph(unchecked_meshes(counts)) + readable_accuracy(exported.accuracy);
   const std::string errors = how_far_off(exported.errors) + which_runs(exported.notable_runs) +
                              warnings_of_samples(api, directory);
+  const std::string caveats =
+      exported.accuracy.is_object() ? exported.accuracy.value("warning", "") : "";
+  const std::string warnings = paragraph(kept ? "" : "WARNING: " + verdict.text) +
+                               paragraph(caveats.empty() ? "" : "WARNING: " + caveats);
   const auto report = [&](size_t most_failures) {
     return fmt::format(
-        "{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n\n{}{}{}{}{}{}",
-        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
-        shown(counts["committed"]), shown(counts["total"]), shown(counts["resubmitted"]),
-        failed.size(), errors, failures(failed, most_failures), paragraph(tolerances),
-        paragraph(model.at("statement").get<std::string>()),
+        "{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n\n{}{}{}{}{}{}", warnings,
+        directory.identity().name, shown(counts["committed"]), shown(counts["total"]),
+        shown(counts["resubmitted"]), failed.size(), errors, failures(failed, most_failures),
+        paragraph(tolerances), paragraph(model.at("statement").get<std::string>()),
         ending ? paragraph(ending->remarks) + paragraph(ending->core_time) : "", accuracy);
   };
   replace_file(directory.path() / study::Entry::kReport,

@@ -95,7 +95,10 @@ std::string readable_accuracy(const json& accuracy) {
     }
     measured_series += series;
   }
-  for (const json& warning : accuracy["warnings"]) notes += "warning: " + shown(warning) + "\n";
+  for (const json& warning : accuracy["warnings"]) {
+    // The maps' own warning is at the top of the report.
+    if (warning != accuracy.value("warning", json())) notes += "warning: " + shown(warning) + "\n";
+  }
   const std::string in_units = errors_in_units(accuracy);
   if (!in_units.empty() && table.size() == 2) return in_units + notes;
   return fmt::format(

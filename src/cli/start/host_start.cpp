@@ -180,6 +180,13 @@ static void take_over_from_a_killed_import(const study::StudyDirectory& director
   if (!FileLock::holder(mark)) ::unlink(reach_name(mark).c_str());
 }
 
+// A reader records itself there, and on a full disk it can only overwrite an item.
+static void make_room_for_a_runner(cluster::Roster& roster, const std::string& host) try {
+  if (!roster.runner(host)) roster.set_runner(host, std::nullopt);
+} catch (const FileError& error) {
+  if (!lacks_room(error.code())) throw;
+}
+
 void commit_to_start(const HostStart& start) {
   const study::StudyDirectory& directory = start.roster.directory();
   const cluster::HostConfig& here = start.host_config;
@@ -193,6 +200,7 @@ void commit_to_start(const HostStart& start) {
   cluster::Roster stored(directory);
   stored.heed_mark(start.roster.map().list(), start.others_mark);
   stored.store(start.roster);
+  make_room_for_a_runner(stored, here.host);
   stored.map().mend(start.decision.running.empty());
   if (start.origin != study::Origin::kInPlace) {
     study::record_origin(directory.path());

@@ -8,6 +8,7 @@
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
+#include "study/config/weight_keys.h"
 #include "study/sampling/saved_table.h"
 
 namespace quorra::study {
@@ -46,6 +47,12 @@ std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
   return std::nullopt;
 }
 
+size_t events_left_out_of(const StudyDirectory& begun) try {
+  return events_left_out(read_study(begun));
+} catch (const UserError&) {
+  return 0;
+}
+
 }  // namespace
 
 Study read_study_to_start(const fs::path& study_file, const fs::path& directory) {
@@ -56,6 +63,9 @@ Study read_study_to_start(const fs::path& study_file, const fs::path& directory)
   Study study =
       with_first_inputs(old ? old->first : read_study(study_file, locate), begun.layout());
   check_fixed_keys(study, begun);
+  // A study that has already begun without some events is not asked about those.
+  if (events_left_out(study) > 0 && events_left_out(study) > events_left_out_of(begun))
+    check_no_event_is_left_out(study);
   if (!old) return study;
   for (uint32_t run = old->second; run < study.runs.count; ++run) {
     if (!std::ranges::all_of(study.design.given.rows[run], &std::string_view::empty)) continue;

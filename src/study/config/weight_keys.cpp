@@ -14,6 +14,7 @@
 namespace quorra::study {
 namespace {
 
+constexpr char kPartial[] = "partial";
 constexpr double kHeaviest = 1e100;
 constexpr size_t kMostReturnPeriods = 64;
 const std::set<std::string> kReservedNames = {"weights",      "return_period", "run_weight",
@@ -443,6 +444,8 @@ void read_weights(TomlTable& top, const std::optional<TableText>& tables, Study&
   keys.get("columns", weights.sets);
   const bool has_table = keys.has("table"), has_strata = keys.has("strata");
   read_withdrawn(keys, study);
+  bool is_partial = false;  // see check_no_event_is_left_out()
+  keys.get(kPartial, is_partial);
   keys.finish();
   if (has_table || has_strata || keys.has("columns")) read_sets(keys, tables, study);
   read_return_periods(top, weights);
@@ -458,6 +461,27 @@ void read_weights(TomlTable& top, const std::optional<TableText>& tables, Study&
   Bytes all = encode(weights);
   if (has_strata) Encoder(all).put(weights.strata);
   weights.digest = fmt::format("{:016x}", checksum(all));
+}
+
+size_t events_left_out(const Study& study) {
+  if (study.weights.return_periods.empty()) return 0;
+  size_t left_out = 0;
+  for (size_t run = study.runs.count; run < study.weights.rates.front().size(); ++run)
+    left_out +=
+        std::ranges::any_of(study.weights.rates, [&](const auto& set) { return set[run] > 0; });
+  return left_out;
+}
+
+void check_no_event_is_left_out(const Study& study) {
+  const size_t left_out = events_left_out(study);
+  if (left_out == 0 || toml::parse(study.text)["weights"][kPartial].value_or(false)) return;
+  throw UserError(
+      fmt::format("runs.count is {}, which leaves out {} of the table's runs with a rate, so "
+                  "return levels would "
+                  "be too mild.\n  To run them all, set count = {}. If only a part is meant, as in "
+                  "a pilot, add "
+                  "{} = true to [weights].",
+                  study.runs.count, left_out, study.weights.rates.front().size(), kPartial));
 }
 
 void check_weights_unsorted(const Study& before, const Study& after) {

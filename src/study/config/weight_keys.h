@@ -9,6 +9,11 @@ namespace quorra::study {
 // that weights.table names is not read if the study's `tables` are given.
 void read_weights(TomlTable& top, const std::optional<TableText>& tables, Study& study);
 
+// How many of the table's runs have an annual rate, and lie beyond runs.count.
+size_t events_left_out(const Study& study);
+// Throws UserError if any does, unless the study's file has weights.partial.
+void check_no_event_is_left_out(const Study& study);
+
 // Throws UserError if the edit may have sorted a table of weights that does not name its runs.
 void check_weights_unsorted(const Study& before, const Study& after);
 
