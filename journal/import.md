@@ -17,6 +17,8 @@ The servers count each run's id once. So the import only has to give a file the 
 | A digest of a few blocks | It is cheap, but two floods can differ only in the blocks that it skips. |
 | **Its digest, its path, and its row of the table** | Chosen. Where they disagree, the file is left out with the reason, and `--as-new` is the user's answer. |
 
+Equal bytes once made a file an old run. That lost dry runs, so [now only the very file is](bugs/an-import-guesses-which-run-a-file-is.md), and a copy is asked about.
+
 The record is saved before any value is sent, and does not say whether a run has counted. Only the manifest does, so a kill, or a study that is restored from a backup, cannot make the two disagree.
 A file's size and times spare its digest in a later import. They are compared again just before its run is finished, so a file that changes meanwhile does not count.
 

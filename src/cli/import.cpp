@@ -118,8 +118,9 @@ int import_runs(const std::string& path, const ImportOptions& options) {
     const study::Study stored = study::read_study(study::StudyDirectory(path));
     job["has_command"] = !stored.runs.command.empty();
     for (const auto& source : stored.sources) {
-      if (source.missing) job["stored_marks"][source.name]["missing"] = *source.missing;
-      if (source.fill_value) job["stored_marks"][source.name]["fill_value"] = *source.fill_value;
+      job["stored_fields"][source.name]["cells"] = stored.places[source.place].cells;
+      if (source.missing) job["stored_fields"][source.name]["missing"] = *source.missing;
+      if (source.fill_value) job["stored_fields"][source.name]["fill_value"] = *source.fill_value;
     }
   } else {
     job["has_command"] = bool(keys["runs"]["command"]);

@@ -46,7 +46,9 @@ std::string standard_date(const std::string& text) {
   enum Part : uint8_t { kYear = 1, kMonth, kDay, kHour = 6, kMinute, kSecond, kFraction = 12 };
   enum Zone : uint8_t { kUtc = 13, kSign, kZoneHours, kZoneMinutes };
   std::smatch parts;
-  if (!std::regex_match(text, parts, kDate)) return "";
+  static const std::regex kUnsignedUtc(R"((:[\d.]+) +00?(?::?00)?$)");
+  const std::string with_zone = std::regex_replace(text, kUnsignedUtc, "$1 UTC");
+  if (!std::regex_match(with_zone, parts, kDate)) return "";
   const auto number = [&](int part, int usual = 0) {
     return parts[part].matched ? std::stoi(parts[part]) : usual;
   };

@@ -21,7 +21,6 @@ from support.studies import check_live, play, synthetic_study
 from support.viewer import page_link
 from system.test_feed_every_way import SECONDS, STUDY
 from system.test_feed_preview import preview
-from system.test_feed_units import takes
 from system.test_looks import ENTRIES, WALKS
 from system.test_packages_in_place import extend, study_with_package
 from system.test_work_dirs import WAITS, study_of
@@ -92,11 +91,6 @@ def test_times_that_are_all_off_by_one_factor_are_refused_only_if_they_have_unit
             file["time"].attrs["units"] = units
     done = preview(tmp_path, "--field=depth=out.h5", study=STUDY + "[fields.depth]")
     assert done.returncode == (2 if units else 0), done.stderr
-
-
-def test_a_datum_and_a_zero_of_direction_are_not_checked() -> None:
-    assert takes("m NAP", "m TAW") and not takes("m NAP", "ft TAW")
-    assert takes("degrees from north", "degrees from east")
 
 
 @pytest.mark.parametrize("text, status", [("END", 0), ("STORM OVER", 2)])

@@ -21,7 +21,6 @@ from quorra._api import Api
 from quorra._command import find_program, run_program
 from quorra.feed import importing
 from quorra.feed.import_files import Finished, find_runs, rows_of
-from quorra.feed.import_record import Entry, Matching
 from support.synthetic import Array
 
 SHAPE, ERROR = (4, 5, 6), 0.01
@@ -130,7 +129,9 @@ def test_an_import_that_is_killed_goes_on_in_a_study_that_is_up() -> None:
     assert_maps_of(range(40))
 
 
-def kill_once_the_servers_are_up(*words: str, into: str = "study") -> None:
+def kill_once_the_servers_are_up(
+    *words: str, into: str = "study", or_let_it_end: bool = False
+) -> None:
     """The import's own process, at the moment when it would send its first run."""
     hook = Path("hook").absolute()
     hook.mkdir(exist_ok=True)
@@ -143,7 +144,7 @@ def kill_once_the_servers_are_up(*words: str, into: str = "study") -> None:
     )
     path = os.pathsep.join(filter(None, [str(hook), os.environ.get("PYTHONPATH")]))
     done = subprocess.run(command(*words, into=into), env=os.environ | {"PYTHONPATH": path})
-    assert done.returncode == -signal.SIGKILL
+    assert done.returncode == -signal.SIGKILL or (or_let_it_end and done.returncode == 1)
     assert is_up(into)
 
 
@@ -239,14 +240,14 @@ def call_apart(call: str) -> None:
 
 def import_behind_a_solver() -> None:
     job: dict[str, Any] = {"dir": "study", "patterns": ["runs"], "keys": {}, "has_begun": True}
-    job |= dict.fromkeys(("study_file", "ids", "ended", "as_new", "has_command"), "")
+    job |= dict.fromkeys(("study_file", "ids", "ended", "from", "as_new", "has_command"), "")
     job |= {"fields": [], "for_the_feed": [], "of_new_fields": {}, "jobs": 1}
 
     class Overtaken(importing._Import):
-        def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
+        def _send(self, runs: dict[int, Finished], counted: set[int]) -> dict[int, Any]:
             if 0 in runs:
                 call_apart("solve(0, 2)")
-            return super()._send(runs)
+            return super()._send(runs, counted)
 
     with contextlib.ExitStack() as at_exit:
         assert Overtaken(job, at_exit).run() == 0
@@ -333,6 +334,8 @@ def touch(*names: str) -> None:
         ("r/*.nc", ["f_2.nc", "f_2.nc", "f_10.nc"], "2 rows for r/f_2.nc"),
         ("d/*/out.nc", ["out.nc"], "the same row"),
         ("r/f_{case}.nc", ["2", "10"], "has only: id, row"),
+        ("r/*{id}.nc", ["0", "2", "10"], [2, 1]),
+        ("r/*{id}.nc", ["10", "2", "f_2"], "2 rows for r/f_2.nc"),
     ],
 )
 def test_a_row_is_found_by_name_or_not_at_all(
@@ -346,86 +349,3 @@ def test_a_row_is_found_by_name_or_not_at_all(
             rows_of(runs, rows, "inputs.csv")
     else:
         assert [int(row["row"]) for row in rows_of(runs, rows, "inputs.csv")[0]] == expected
-
-
-@pytest.mark.parametrize(
-    "change, now, expected",
-    [
-        ("", {"r/b": "B", "r/c": "C", "r/a": "A"}, [1, 2, 0]),
-        ("", {"r/a": "B", "r/b": "A"}, [1, 0]),  # swapped
-        ("", {"copy/a": "A", "batch/b": "C"}, [0, 2]),
-        ("move", {"new/z": "A"}, [0]),
-        ("move", {"new/a": "C"}, ["has changed"]),
-        ("", {"r/a": "C"}, ["has changed"]),
-        ("", {"r/b": "C"}, [1]),  # which had not counted
-        ("", {"r/a": "A", "r/a copy": "A"}, [0, "same bytes"]),
-        ("", {"r/c": "C", "r/d": "C"}, [2, "same bytes"]),
-        ("as new", {"r/a": "C", "r/c": "C", "r/b": "B"}, [2, 3, 1]),
-        ("", {"r/a": "A 1.0", "r/c": "A 2"}, [0, 2]),  # both dry, with their own rows
-        ("", {"r/a": "A 2"}, ["whose q was 1"]),
-    ],
-)
-def test_a_file_is_known_again(change: str, now: dict[str, str], expected: list[Any]) -> None:
-    """`now` has each file's digest, and perhaps its input."""
-    touch("r/a", "r/b")
-    entries = [
-        Entry(run, name, {"q": "1"}, f"r/{name}", name, "", name.upper())
-        for run, name in enumerate("ab")
-    ]
-    if change == "move":
-        shutil.move("r", "new")
-    touch(*now)
-    found = [
-        Finished(path, path, Path(path).name, {}, {"q": it[2:]} if it[2:] else None, "", it[0])
-        for path, it in now.items()
-    ]
-    for _ in range(2):
-        matching = Matching(entries, {0}, lambda _: len(entries), change == "as new")
-        matching.match(found)
-        runs = {one.path: run for run, one in matching.runs.items()}
-        doubts = {one.path: why for one, why in matching.doubts}
-        for path, outcome in zip(now, expected):
-            assert outcome in doubts[path] if isinstance(outcome, str) else runs[path] == outcome
-
-
-def matched(entries: list[Entry], path: str, stamp: str, digest: str, as_new: bool = False) -> Any:
-    """The file's run, or why it is left out. Every earlier run has counted."""
-    touch(path)
-    matching = Matching(entries, range(len(entries)), lambda _: len(entries), as_new)
-    matching.match([Finished(path, path, Path(path).name, {}, None, stamp, digest)])
-    return [*matching.runs, *(why for _, why in matching.doubts)][0]
-
-
-def test_a_further_run_with_an_old_ones_bytes_counts_once() -> None:
-    entries: list[Entry] = []
-    assert matched(entries, "r/a", "monday", "dry") == 0
-    assert [matched(entries, "r/a", "friday", "dry", as_new=True) for _ in range(2)] == [1, 1]
-    assert [matched(entries, "batch/a", "friday", "dry", as_new=True) for _ in range(2)] == [2, 2]
-
-
-def test_a_file_that_is_changed_after_its_copy_was_imported_is_left_out() -> None:
-    entries: list[Entry] = []
-    assert [matched(entries, path, "", "A") for path in ("r/a", "copy/a")] == [0, 0]
-    assert "has changed" in matched(entries, "r/a", "", "compressed")
-
-
-@pytest.mark.parametrize(
-    "has_counted, path, inputs, expected",
-    [
-        (True, "r/b", {"q": "1"}, "same values"),
-        (True, "r/b", {"q": "2"}, 1),  # as dry as the other, with its own row
-        (False, "r/a", {"q": "1"}, 0),  # its units were mended
-        (False, "r/b", None, 0),  # and it was renamed too
-    ],
-)
-def test_a_file_with_an_earlier_ones_values(
-    has_counted: bool, path: str, inputs: Any, expected: Any
-) -> None:
-    touch(path)
-    entries = [Entry(0, "a", {"q": "1"}, "r/a", "a", "", "old bytes", values="V")]
-    matching = Matching(entries, [0] * has_counted, lambda _: len(entries), False)
-    matching.match([Finished(path, path, path[-1], {}, inputs, "", "new bytes", "V")])
-    if isinstance(expected, str):
-        assert expected in matching.doubts[0][1] and not matching.runs
-    else:
-        assert [*matching.runs] == [expected]

@@ -30,8 +30,8 @@ def flood(x: Array) -> Array:
     return x[0] * np.linspace(0, 3, CELLS) + x[1] * np.arange(STEPS)[:, None]
 
 
-def pool() -> ProcessPoolExecutor:
-    return ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+def pool(initializer: Any = None) -> ProcessPoolExecutor:
+    return ProcessPoolExecutor(2, multiprocessing.get_context("fork"), initializer)
 
 
 @pytest.fixture

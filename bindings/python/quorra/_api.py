@@ -15,7 +15,7 @@ import subprocess
 import threading
 import time
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 from urllib.parse import quote, urlsplit
 
 import numpy as np
@@ -172,6 +172,14 @@ class Api:
         _answers.require(bool(re.fullmatch("([0-9a-f]{32})?", bookmark)), target)
         self._bookmark = max(self._bookmark, bookmark)
         return answer
+
+    def runs(self, state: str = "") -> Iterator[Any]:
+        """All of /v1/runs, or those in that state."""
+        first = 0
+        while first is not None:
+            page = self.json(f"/v1/runs?limit=1000&first={first}" + f"&state={state}" * bool(state))
+            yield from page["runs"]
+            first = page["next"]
 
     def maps(self, target: str, **expected: Any) -> NDArray[Any]:
         """The values, as [statistic, plane, step, cell]. `expected` is part of their header."""

@@ -47,7 +47,7 @@ class Attempts:
         tries: Counter[int] = Counter()
         submitted: dict[Future[None], int] = {}
         ended: queue.SimpleQueue[Future[None]] = queue.SimpleQueue()
-        any_counted = False
+        any_counted, is_broken = bool(counted), False
         try:
             while waiting or submitted:
                 if waiting and ended.empty() and len(submitted) < _MOST_SUBMITTED:
@@ -70,11 +70,13 @@ class Attempts:
                 if self._stop_early and not any_counted and self._looks_broken():
                     raise self._failure("none has counted, so the rest were not started")
         except BrokenExecutor as error:
+            is_broken = True
             raise type(error)(
                 f"{error}\n  No run was lost. Repeat the call with a new executor, to go on."
             ) from error
         finally:
-            wait([future for future in submitted if not future.cancel()])
+            # A broken pool fails them itself, and never ends its workers if one is cancelled.
+            wait([] if is_broken else [future for future in submitted if not future.cancel()])
         if self._errors:
             raise self._failure("the maps are without them")
 

@@ -8,6 +8,8 @@ from typing import Any, Callable, Iterator, Mapping
 
 import numpy as np
 
+from quorra._labels import check_labels
+from quorra._models import Expected
 from quorra.errors import BadInput
 from quorra.solver import Run, attach
 
@@ -17,14 +19,32 @@ class Call:
     directory: Path
     function: Callable[..., Any]
     cell_ids: Any  # or the number of cells
+    model: Expected
+    keys: Mapping[str, Any]  # the study's
 
-    def __call__(self, run_id: int, positional: tuple[Any, ...], named: dict[str, Any]) -> None:
-        ids = np.arange(self.cell_ids) if np.ndim(self.cell_ids) == 0 else self.cell_ids
+    def __call__(
+        self, run_id: int, positional: tuple[Any, ...], named: dict[str, Any], nonce: str
+    ) -> None:
+        """The `nonce` is for an executor that would give a repeated call the first one's result."""
+        self.model.check(self.function)
+        has_ids = np.ndim(self.cell_ids) > 0
+        ids = self.cell_ids if has_ids else np.arange(self.cell_ids)
         with attach(ids, dir=self.directory, run=run_id) as run:
+            if any("outside" in one for one in self.keys.get("fields", {}).values()):
+                run.declare_footprint(int(np.count_nonzero(np.asarray(ids) >= 0)))
+
+            def checked(result: Any) -> Mapping[str, Any]:
+                fields = _by_field(run, result)
+                for name in (it for it in fields if hasattr(fields[it], "attrs")):
+                    if order := check_labels(name, fields[name], self.keys, has_ids):
+                        run._declare_order(f"the axes of '{name}'", order)
+                return fields
+
             result = self.function(*positional, **named)
-            steps = result if isinstance(result, Iterator) else _steps(run, result, np.ndim(ids))
+            is_stepwise = isinstance(result, Iterator)
+            steps = result if is_stepwise else _steps(run, checked(result), np.ndim(ids))
             for step, values in enumerate(steps):
-                for name, of_field in _by_field(run, values).items():
+                for name, of_field in (checked(values) if is_stepwise else values).items():
                     run.send(name, step, of_field)
 
 
@@ -39,9 +59,9 @@ def _by_field(run: Run, result: Any) -> Mapping[str, Any]:
     return {run.fields[0]: result}
 
 
-def _steps(run: Run, result: Any, cell_axes: int) -> Iterator[dict[str, Any]]:
+def _steps(run: Run, result: Mapping[str, Any], cell_axes: int) -> Iterator[dict[str, Any]]:
     fields = {}
-    for name, values in _by_field(run, result).items():
+    for name, values in result.items():
         if hasattr(values, "columns"):  # a DataFrame, whose index would choose a column
             values = values.to_numpy()
         axes = np.ndim(values)

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import collections
 import csv
 import io
 import json
 import math
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Mapping, Sequence
+from typing import Any, Collection, Mapping, Sequence
 
 import numpy as np
 
@@ -76,9 +77,12 @@ class Samples:
         plain = [[_plain(v, n, i) for v, n in zip(row, names)] for i, row in enumerate(rows)]
         return Samples(names, plain, by_name)
 
-    def arguments(self, index: int) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    def arguments(
+        self, index: int, but: Collection[str] = ()
+    ) -> tuple[tuple[Any, ...], dict[str, Any]]:
         row = self.rows[index]
-        return ((), dict(zip(self.names, row))) if self.by_name else ((np.array(row),), {})
+        named = {name: value for name, value in zip(self.names, row) if name not in but}
+        return ((), named) if self.by_name else ((np.array(row),), {})
 
 
 @dataclass
@@ -93,11 +97,12 @@ class Table:
     def read(file: Path) -> Table:
         return Table(**json.loads(file.read_text())) if file.exists() else Table()
 
-    def runs_of(self, samples: Samples) -> list[int]:
+    def runs_of(self, samples: Samples, weights: Collection[str] = ()) -> list[int]:
         """The samples' run ids. Those that the table has keep theirs, and the rest are added.
 
         A batch that repeats a row has discrete inputs, which also meet other batches' by chance.
-        So it is matched only as a whole, at the start of the samples.
+        So it is matched only as a whole, at the start of the samples. A sample that differs from
+        a row only in the columns `weights` is that row's run, which takes those.
         """
         self.names = self.names or samples.names
         if sorted(samples.names) != sorted(self.names):
@@ -107,16 +112,31 @@ class Table:
             )
         order = [samples.names.index(name) for name in self.names]
         rows = [[row[column] for column in order] for row in samples.rows]
+        inputs = [column for column, name in enumerate(self.names) if name not in weights]
+
+        def without_weights(some: list[Row]) -> list[tuple[Any, ...]]:
+            return [tuple(row[column] for column in inputs) for row in some]
+
+        ours, theirs = without_weights(self.rows), without_weights(rows)
         runs: list[int] = []
-        for first, count in self.batches:
-            if rows[len(runs) : len(runs) + count] == self.rows[first : first + count]:
+        for first, count in self.batches if inputs else ():
+            if theirs[len(runs) : len(runs) + count] == ours[first : first + count]:
                 runs += range(first, first + count)
+        matched, given = set(runs), set(map(tuple, rows[len(runs) :]))
         known = self._runs_by_row() if _all_differ(rows) else {}
+        known = {row: run for row, run in known.items() if run not in matched}
+        spare: dict[Any, list[int]] = collections.defaultdict(list)  # which no sample has whole
+        for whole, run in known.items() if inputs else ():
+            spare[ours[run]] += [run] * (whole not in given)
         first_new = len(self.rows)
-        for row in rows[len(runs) :]:
-            runs.append(known.get(tuple(row), len(self.rows)))
+        for row, key in [*zip(rows, theirs)][len(runs) :]:
+            run = known.get(tuple(row), len(self.rows))
+            runs.append(spare[key].pop() if run == len(self.rows) and spare[key] else run)
             if runs[-1] == len(self.rows):
                 self.rows.append(row)
+        for run, row in zip(runs, rows):
+            if self.rows[run] != row:
+                self.rows[run] = row
         if len(self.rows) > first_new:
             self.batches.append([first_new, len(self.rows) - first_new])
         return runs

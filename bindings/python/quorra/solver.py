@@ -38,14 +38,11 @@ def _users_modules() -> set[str]:
     modules = (it for it in sys.modules.copy().values() if issubclass(type(it), ModuleType))
     # To ask a lazy module for an attribute in the usual way would load it.
     files = (object.__getattribute__(it, "__dict__").get("__file__") for it in modules)
-    return {
-        file
-        for file in files
-        if isinstance(file, str)
-        and not file.startswith(_INSTALLED)
-        and "/site-packages/" not in file
-        and "/dist-packages/" not in file
-    }
+    return {file for file in files if isinstance(file, str) and not is_installed(file)}
+
+
+def is_installed(file: str) -> bool:
+    return file.startswith(_INSTALLED) or "/site-packages/" in file or "/dist-packages/" in file
 
 
 class _Source:

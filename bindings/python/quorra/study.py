@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-import fcntl
-import json
+import inspect
 import os
+import warnings
 from concurrent.futures import Executor, Future
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Callable, Mapping, Sequence
+from secrets import token_hex
+from typing import TYPE_CHECKING, Any, Callable, Sequence
 
 import numpy as np
 import numpy.typing as npt
@@ -16,10 +17,10 @@ from quorra import results
 from quorra._api import Api
 from quorra._attempts import Attempts
 from quorra._calls import Call
-from quorra._command import run_program
-from quorra._digests import digest_of
+from quorra._definition import as_toml, export_and_stop, give_table, lock_folder, replace_text
+from quorra._models import OtherModel, one_model
 from quorra._samples import Samples, Table
-from quorra.errors import BadInput, QuorraError
+from quorra.errors import BadInput
 
 if TYPE_CHECKING:
     import xarray
@@ -50,6 +51,7 @@ class Study:
         self._definition = as_toml(self._keys)  # now, since paths go by the present directory
         self._folder = self.directory / "python"
         self._lock: int | None = None
+        self._weights: list[str] = []  # the columns that are
         self._given: Table | None = None  # to the servers, if this object has started them
 
     def map(
@@ -82,17 +84,24 @@ class Study:
             raise BadInput(f"map() takes a function first, and was given {type(function)}.")
         given = Samples.of(samples, names)
         before, table = self._table(), self._table()
-        runs = table.runs_of(given)
-        # A function that is refused must add no runs, since the study would wait for them.
-        self._define(before if before.rows else table)
+        if before.rows:  # a function that is refused must add no runs, or the study would wait
+            self._define(before)
+        runs = table.runs_of(given, self._weights)
+        if not before.rows:
+            self._define(table)
+        unwanted = _not_taken_by(function, self._weights) if given.by_name else []
+        if table.rows[: len(before.rows)] != before.rows:
+            _check_new_weights([it for it in self._weights if it not in unwanted], same_model)
         api = Api.of_directory(self.directory, None)
         if cell_ids is None:
             cell_ids = self._keys.get("cells", self._keys.get("nodes"))
-        _offer(api, function, cell_ids, same_model)
-        self._define(table)
-        call = Call(self.directory, function, cell_ids)
-        attempts = Attempts(api, executor or _Here(), self._keys["runs"].get("stop_early", True))
-        attempts.make(call, runs, given.arguments)
+        ids = np.arange(cell_ids) if np.ndim(cell_ids) == 0 else np.ravel(cell_ids)  # type: ignore
+        with one_model(api, function, ids, executor, same_model) as model:
+            self._define(table)
+            call = Call(self.directory, function, cell_ids, model, self._keys)
+            stop_early = self._keys["runs"].get("stop_early", True)
+            attempts = Attempts(api, executor or _Here(), stop_early, (OtherModel,))
+            attempts.make(call, runs, lambda at: (*given.arguments(at, unwanted), token_hex(8)))
         return runs
 
     @property
@@ -135,58 +144,26 @@ class Study:
         before = saved.read_text() if saved.exists() else None
         replace_text(saved, table.as_json())
         try:
-            give_table(self._folder, self._definition, table)
+            self._weights = give_table(self._folder, self._definition, table).weights
         except BadInput:
             saved.unlink() if before is None else replace_text(saved, before)
             raise
         self._given = table
 
 
-def lock_folder(folder: Path, use: str) -> int:
-    """Makes and checks it, and the study's directory above it. Call it before using either.
-
-    Closing the result frees the lock.
-    """
-    run_program(folder.parent, "take-folder", folder.name, refusal=BadInput)
-    lock = os.open(folder / "lock", os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
-    try:
-        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # which no forked worker inherits
-    except OSError:
-        os.close(lock)
-        raise QuorraError(
-            f"another process has {use} in {folder.parent}. Close that one first."
-        ) from None
-    return lock
+def _not_taken_by(function: Callable[..., Any], names: list[str]) -> list[str]:
+    """A weight may change, so it is no input, unless the function has an argument of its name."""
+    return [name for name in names if name not in inspect.signature(function).parameters]
 
 
-def give_table(folder: Path, definition: str, table: Table) -> None:
-    """Starts or extends the study above `folder`, with a run for each row."""
-    file = folder / "study.toml"
-    replace_text(folder / "samples.csv", table.as_csv())
-    design = f'design.table = "samples.csv"\ndesign.text = {_toml_value(table.text_columns())}'
-    replace_text(file, f"{definition}runs.count = {len(table.rows)}\n{design}\n")
-    run_program(folder.parent, "up", file, refusal=BadInput)
-
-
-def export_and_stop(directory: Path) -> None:
-    try:
-        if Api.of_directory(directory, None).json("/v1/status")["committed"]:
-            run_program(directory, "export")
-    finally:
-        run_program(directory, "down")
-
-
-def _offer(api: Api, function: Callable[..., Any], cell_ids: Any, same_model: bool) -> None:
-    ids = np.arange(cell_ids) if np.ndim(cell_ids) == 0 else np.ravel(cell_ids)
-    parts = {"the function": digest_of(function), "cell_ids": digest_of(ids.astype(np.int64))}
-    counted = api.json("/v1/models", {"parts": parts, "same": same_model})["parts"]
-    if counted != parts:
-        what = "function" if counted.get("cell_ids") == parts["cell_ids"] else "call's cell_ids"
+def _check_new_weights(passed: list[str], same_model: bool) -> None:
+    if passed and not same_model:
         raise BadInput(
-            f"this {what} differs from the one whose runs have counted, so no run was started.\n"
-            "  A map must hold the runs of one model. Give the Study a new directory, or, if the "
-            "change alters no result, call map with same_model=True."
+            f"earlier samples now have another {passed[0]}, which the function was given, so no "
+            "run was started.\n  If its results do not depend on that, call map with "
+            "same_model=True. If these are further events, add a column that tells them apart."
         )
+    warnings.warn("earlier samples have other weights now, which the maps take.", stacklevel=3)
 
 
 class _Here(Executor):
@@ -197,42 +174,3 @@ class _Here(Executor):
         except Exception as error:
             future.set_exception(error)
         return future
-
-
-def replace_text(file: Path, text: str) -> None:
-    draft = file.with_suffix(".new")
-    draft.unlink(missing_ok=True)
-    descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644)
-    with open(descriptor, "w", encoding="utf-8") as stream:
-        stream.write(text)
-        stream.flush()
-        os.fsync(stream.fileno())
-    draft.replace(file)
-
-
-def as_toml(keys: Mapping[str, Any], above: str = "") -> str:
-    """A line for each value, with its whole dotted key. A value of None is left out."""
-    lines = []
-    for key, value in keys.items():
-        name = above + _toml_value(str(key))
-        if isinstance(value, Mapping) and value:
-            lines.append(as_toml(value, name + "."))
-        elif value is not None:
-            is_path = key in ("file", "table") and isinstance(value, str)
-            lines.append(f"{name} = {_toml_value(Path(str(value)) if is_path else value)}\n")
-    return "".join(lines)
-
-
-def _toml_value(value: Any) -> str:
-    value = value.tolist() if isinstance(value, (np.ndarray, np.generic)) else value
-    if isinstance(value, os.PathLike):
-        value = os.path.abspath(value)
-    if isinstance(value, (bool, str)):
-        return json.dumps(value, ensure_ascii=False)
-    if isinstance(value, (int, float)):
-        return repr(value)
-    if isinstance(value, Mapping):
-        return "{" + ", ".join(as_toml(value).split("\n")[:-1]) + "}"
-    if isinstance(value, (list, tuple, range)):
-        return "[" + ", ".join(map(_toml_value, value)) + "]"
-    raise BadInput(f"a study's keys take numbers, texts, lists and dictionaries, not {value!r}.")

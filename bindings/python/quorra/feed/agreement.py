@@ -12,7 +12,7 @@ from quorra.feed import clock
 from quorra.feed.output import When
 
 # Of an interval. A solver that chooses its own time steps writes at the first after each time.
-_MOST_LATENESS = 0.5
+MOST_LATENESS = 0.5
 _MOST_ROUND_OFF = 0.02  # of an interval, in a time that is sent as it is
 _MOST_DRIFT = 0.01  # of a cell's width, in a mesh that is said to stand still
 _BARE_UNITS = 1, 60, 3600, 86400, 1e-3  # in seconds
@@ -99,7 +99,7 @@ def is_a_moment(when: When) -> bool:
 def _late_steps(elapsed: Any, due: Any, round_off: float = 0) -> Any:
     """Or early ones. Both count from the first step."""
     intervals = np.diff(due)
-    allowed = _MOST_LATENESS * np.maximum(intervals, intervals[:1]) + round_off
+    allowed = MOST_LATENESS * np.maximum(intervals, intervals[:1]) + round_off
     return np.flatnonzero(np.abs(elapsed - due)[1:] > allowed) + 1
 
 
@@ -157,7 +157,7 @@ class Times:
         if self._last_sent is not None:
             self._check_rise([self._last_sent, time], may_repeat=False)
             self._check_lag()
-        elif time - self._studys[0] > _MOST_LATENESS * self._interval():
+        elif time - self._studys[0] > MOST_LATENESS * self._interval():
             raise BadInput(
                 f"{self._files} begins at {time:g} {self._units}, and the steps of '{self._field}' "
                 f"at {self._studys[0]:g}.\n  A run that is sent @times must begin by then. Correct "
@@ -247,7 +247,7 @@ class Times:
 
     def _check_lag(self) -> None:
         times = [one.time for one in self._found.values()] if self._lag > 0 else []
-        if len(times) > 1 and self._lag >= _MOST_LATENESS * np.ptp(np.array(times)) / (
+        if len(times) > 1 and self._lag >= MOST_LATENESS * np.ptp(np.array(times)) / (
             len(times) - 1
         ):
             raise BadInput(
@@ -262,7 +262,7 @@ class Times:
         start, due = self._converted(self._found[0]).time, self._studys[0]
         if start is None and (np.diff(times) > 0).all() and (len(times) > 1 or times[0]):
             start = min(times[0] * self._bare_scales(times), key=lambda one: abs(one - due))
-        if start is not None and abs(start - due) > _MOST_LATENESS * self._interval():
+        if start is not None and abs(start - due) > MOST_LATENESS * self._interval():
             raise BadInput(
                 f"{self._files} begins at {start:g} {self._units}, and the maps of '{self._field}' "
                 f"at {due:g}.\n  A run that ends early must begin with the study. Correct [time], "

@@ -112,6 +112,7 @@ class _ArrayFile(Output):
             raise self.lacks(wanted, self._names())
         ids = self._ids_of_footprint(array, wanted)
         around, dimensions = self._surroundings(array), self._dimensions(array)
+        self._check_is_one_run(wanted.name, dimensions)
         wanted = _as_far_as_it_reaches(wanted, dimensions, ids)
         if not array.fills():  # the file may give one for all its arrays
             array = array._replace(attributes=around.fills() | array.attributes)
@@ -136,6 +137,7 @@ class _ArrayFile(Output):
                 placed_by = ", ".join(dict.fromkeys(one.name for one in places.found.values()))
                 facts: Any = {"directions": grid.directions(), "placed_by": placed_by}
                 facts |= {"is_turned": not grid.is_in_order(), "hints": hints}
+                facts["rounding"] = array.rounding()
                 facts["landmarks"] = functools.partial(_landmarks, places, marks, grid, cells)
                 if ids is not None:
                     facts["ids"] = self._turned_ids(ids, sizes, grid)
@@ -155,6 +157,11 @@ class _ArrayFile(Output):
         if not (array := self._find(name)):
             raise self.lacks(Wanted(name, 0), self._names())
         every = self._dimensions(array)
+        self._check_is_one_run(name, every)
+        if {"x", "y"} <= {one.role for one in every}:
+            more = [it for it in every if it.size > 1 and not (it.role or names.is_stack(it.name))]
+            if more and any(one.role == "time" for one in every):
+                return None  # they may be layers, components or whole runs
         timed = {one.stored.shape for one in self._near(array) if names.is_time(one.name)}
         if len(every) > 1 and not any(one.role == "time" for one in every):
             if [(one.size,) in timed for one in every] == [True] + [False] * len(every[1:]):
@@ -163,6 +170,15 @@ class _ArrayFile(Output):
         is_plain = len(others) == 1 or all(one.role for one in others)
         is_timed = any(one.role == "time" for one in every)
         return math.prod(one.size for one in others) if is_plain or is_timed else None
+
+    def _check_is_one_run(self, name: str, dimensions: list[Dimension]) -> None:
+        others = [one for one in dimensions if one.size > 1 and one.role != "time"]
+        for one in others:
+            if names.is_ensemble(one.name, one.variable, is_alone=len(others) == 1):
+                raise BadInput(
+                    f"'{name}' in {self.path} has {one.size} runs along its axis '{one.name}', "
+                    "which would be taken for one.\n  Save each of them in a file of its own."
+                )
 
     def results(self) -> list[str]:
         found = {name: self._find(name) for name in self._names()}

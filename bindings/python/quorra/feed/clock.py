@@ -24,7 +24,7 @@ _YEARS = {"months?": 1 / 12, "a|y|yrs?|years?": 1}
 _DAYS_IN_A_YEAR = {"360_day": 360, "365_day": 365, "noleap": 365, "366_day": 366, "all_leap": 366}
 _DATE = re.compile(
     r"""(\d+)[-/](\d\d?)[-/](\d\d?) (?: [t_ ]+ (\d\d?) (?: :(\d\d?) (?: :(\d\d?(?:\.\d*)?) )? )? )?
-        \s* (?:z|utc|gmt)? \s* (?: ([-+])(\d\d?) (?: :?(\d\d) )? )?""",
+        \s* (?:z|utc|gmt)? \s* (?: ([-+])(\d\d?) (?: :?(\d\d) )? | (?<=\s) 00? (?: :?00 )? )?""",
     re.VERBOSE,
 )
 _MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec".split()

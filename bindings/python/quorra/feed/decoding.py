@@ -168,6 +168,15 @@ class Variable(NamedTuple):
                 missing |= beyond(compared, rounded) & np.isfinite(compared)  # or it has diverged
         return np.ma.array(unpacked, mask=missing) if missing.any() else np.asarray(unpacked)
 
+    def rounding(self) -> float:
+        """The step between two of its values, if it says that they are packed or rounded."""
+        scale = self._numbers(self._packing().get("scale_factor", ""))
+        if scale.size and np.dtype(self.stored.dtype).kind in "iu":
+            return abs(float(scale[0]))
+        return max(
+            (10.0 ** -float(it) for it in self._numbers("least_significant_digit")), default=0
+        )
+
     def fills(self) -> dict[str, Any]:
         """The attributes that give a value for none."""
         named = self.attributes.items()

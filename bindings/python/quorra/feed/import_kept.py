@@ -5,16 +5,18 @@ from __future__ import annotations
 import hashlib
 import shutil
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 import numpy as np
 
 import quorra
 from quorra._api import Api
 from quorra.errors import BadInput
-from quorra.feed import quantities
-from quorra.feed.import_files import Finished
+from quorra.feed import datums, quantities
+from quorra.feed.import_contents import ArrayDigest, contents_from
+from quorra.feed.import_files import Contents, Finished
 from quorra.feed.import_record import FOLDER, Record, note_attempt, without_the_taken
+from quorra.feed.output import Step
 
 _VALUES_AT_ONCE = 1 << 24
 
@@ -60,34 +62,73 @@ class KeptRuns:
         if len(self._study["scenarios"]) > 1:
             raise BadInput(f"{directory} has several scenarios, which one map would mix.")
         self._maps = quorra.open(directory)
+        self._record = Record.read(directory / FOLDER / "runs.json")
+        self._imported = {it.run: it for it in without_the_taken(self._record.entries, directory)}
+        self._positions: dict[str, int] = {}  # in the maps, by each run's origin
 
     def is_weighted(self) -> bool:
         weights = np.ravel(self._maps.get("run_weight", []))
         return len(np.unique(weights[weights > 0])) > 1
 
+    def fields_of_files(self) -> list[str]:
+        """The --field with which its runs' files were imported, if that gave these fields."""
+        names = [text.partition("=")[0].partition("@")[0] for text in self._record.fields]
+        is_same = sorted(names) == sorted(self.chosen) and not self._record.other_fields
+        return self._record.fields if is_same else [*self._fields]
+
     def found(self) -> list[Finished]:
         """Without the withdrawn ones. One that was imported there is known as it was before."""
-        record = Record.read(self._directory / FOLDER / "runs.json")
-        imported = {
-            entry.run: entry for entry in without_the_taken(record.entries, self._directory)
-        }
         maps, runs = self._maps, []
         columns = {name: maps[f"parameter_{name}"].values for name in self._study["parameters"]}
         any_field = self._values(next(iter(self._fields.values())))
         is_withdrawn = np.isnan(any_field[(slice(None), *[0] * (any_field.ndim - 1))].values)
         for index in np.flatnonzero(~is_withdrawn):
             run = int(maps.run[index])
-            inputs = {name: str(column[index]) for name, column in columns.items()}
-            name = path = f"{self._study['name']}-{self._study['study_id']}/{run}"
-            digest = hashlib.sha256(name.encode()).hexdigest()[:32]
-            values = ""
-            if entry := imported.get(run):
-                name, path, digest, values = entry.name, entry.path, entry.digest, entry.values
-            shown = f"run {run} of {self._directory}"
-            runs.append(Finished(shown, path, name, {}, inputs, str(index), digest, values))
+            one = self._run(run, {name: str(column[index]) for name, column in columns.items()})
+            self._positions[one.origin] = int(index)
+            one.path = one.name
+            if (entry := self._imported.get(run)) and entry.digest:
+                one.path, one.stamp, one.contents = entry.path, entry.stamp, entry.contents()
+                one.written, one.inode, one.known_at = entry.written, entry.inode, entry.known_at
+            runs.append(one)
         if not runs:
             raise BadInput(f"no run has counted in {self._directory}.")
         return runs
+
+    def missing(self) -> list[Finished]:
+        """The runs that found() has passed over. They have no `path`."""
+        runs, counted = [], set(self._maps.run.values.tolist())
+        for it in Api.of_directory(self._directory, None).runs():
+            one = self._run(it["run"], {name: str(v) for name, v in it["parameters"].items()})
+            if it["run"] not in counted:  # and not only withdrawn
+                one.fault = "it has not counted there, so its rate is missing here too."
+            runs += [one] * (one.origin not in self._positions)
+        return runs
+
+    def _run(self, run: int, inputs: dict[str, str]) -> Finished:
+        origin = f"{self._study['name']}-{self._study['study_id']}/{run}"
+        one = Finished(f"run {run} of {self._directory}", "", origin, {}, inputs, origin=origin)
+        one.digest = hashlib.sha256(origin.encode()).hexdigest()[:32]
+        if (entry := self._imported.get(run)) and entry.name:
+            one.name, one.digest = entry.name, entry.digest or one.digest
+        return one
+
+    def contents_of(self, found: Finished, dry_values: dict[str, list[float]]) -> Contents:
+        """As a file with its values would have them."""
+        arrays = []
+        for name, field in self._fields.items():
+            arrays.append(ArrayDigest([field.get("dry_mark", np.nan), *dry_values[name]]))
+            for values in self._steps(field, found, 0, field["steps"]):
+                arrays[-1].add(Step(values))
+        return contents_from(arrays)
+
+    def _steps(self, field: dict[str, Any], found: Finished, first: int, end: int) -> Iterator[Any]:
+        values = self._values(field)[self._positions[found.origin]]
+        at_once = max(1, _VALUES_AT_ONCE // field["cells"])
+        for step in range(first, min(end, field["steps"]), at_once):
+            yield from np.asarray(
+                values[step : min(step + at_once, end)] if values.ndim > 1 else [values]
+            )
 
     def keys(self, mesh: dict[str, Any] | None, mesh_file: Path) -> dict[str, Any]:
         """For a new study. `mesh` is this one's [mesh], whose file is copied to `mesh_file`."""
@@ -97,13 +138,18 @@ class KeptRuns:
         keys = {self._study["places"][0]["at"]: self._study["cells"], "mesh": mesh, "fields": {}}
         for name, field in self._fields.items():
             own = {key: field[key] or None for key in ("units", "precision", "keep_values")}
+            if field["low_is_worse"] or (self._study["weighting"] or {}).get("return_periods"):
+                own["low_is_worse"] = field["low_is_worse"]
             if (field["steps"], _times_in(field)) != (longest["steps"], _times_in(longest)):
                 own |= {"steps": field["steps"], "time": _times_in(field)}
             keys["fields"][name] = own | {"missing": field.get("dry_mark")}
         return keys | {"steps": longest["steps"], "time": _times_in(longest)}
 
-    def check_fits(self, target: dict[str, Any]) -> None:
-        """`target` is the other study's description. Attaching compares the meshes."""
+    def check_fits(self, target: dict[str, Any], stated: dict[str, Any]) -> None:
+        """`target` is the other study's description, and `stated` the keys given for its fields.
+
+        Attaching compares the meshes.
+        """
         if target["study_id"] == self._study["study_id"]:
             raise BadInput(f"{self._directory} is this very study, so its runs would count twice.")
         for theirs in (one for one in target["fields"] if one["name"] in self._fields):
@@ -111,7 +157,10 @@ class KeptRuns:
             differences = {
                 "cells": ours["cells"] != theirs["cells"],
                 "steps": ours["steps"] != theirs["steps"],
-                "units": quantities.are_unlike(ours["units"], theirs["units"]),
+                "units": quantities.are_unlike(ours["units"], theirs["units"])
+                or bool(datums.difference(ours["units"], theirs["units"])),
+                "low_is_worse": ours["low_is_worse"] > theirs["low_is_worse"]
+                and "low_is_worse" not in stated.get(theirs["name"], {}),
                 "time": len({repr(it) for it in map(_times_in, (ours, theirs)) if it}) > 1,
                 "dry_mark": ours.get("dry_mark") not in (None, theirs.get("dry_mark")),
             }
@@ -136,12 +185,10 @@ class KeptRuns:
             at_once = max(1, _VALUES_AT_ONCE // cells)
             for first in range(0, run.steps, at_once):
                 for name, field in self._fields.items():
-                    values = self._values(field)[int(found.stamp)]
-                    if first < field["steps"]:
-                        steps = values[first : first + at_once] if values.ndim > 1 else [values]
-                        for step, of_step in enumerate(np.asarray(steps), first):
-                            is_dry = of_step == field.get("dry_mark", np.nan)
-                            run.send(name, step, np.where(is_dry, np.nan, of_step))
+                    steps = self._steps(field, found, first, first + at_once)
+                    for step, of_step in enumerate(steps, first):
+                        is_dry = of_step == field.get("dry_mark", np.nan)
+                        run.send(name, step, np.where(is_dry, np.nan, of_step))
 
     def _values(self, field: dict[str, Any]) -> Any:
         return self._maps[f"{field['name']}_values"].variable

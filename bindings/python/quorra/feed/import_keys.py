@@ -5,27 +5,29 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
-import hashlib
+import re
+import sys
 from pathlib import Path
 from typing import Any, Iterator
 
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed import clock, patterns
+from quorra.feed import clock, import_watch
 from quorra.feed.agreement import in_units_of
+from quorra.feed.import_contents import files_of, steps_in
 from quorra.feed.import_files import Finished
+from quorra.feed.import_timing import begin_alike, misfits, timing_of
 from quorra.feed.mesh_file import chosen_mesh
 from quorra.feed.meshes import Sought
-from quorra.feed.order import in_order
-from quorra.feed.output import NoSuchArray, Output, Step, Wanted, When
+from quorra.feed.output import NoSuchArray, Step, When
 from quorra.feed.series import open_output
 from quorra.feed.source import Source
 
-READING_ERRORS = OSError, EOFError, LookupError, RuntimeError, ValueError
+READING_ERRORS = OSError, EOFError, LookupError, RuntimeError, ValueError, MemoryError
 _SAMPLED_RUNS = 3  # so that one which was cut short does not set the study's steps
 _MOST_TRIED = 12
-_STUDY_FILE = "Give `cells` and `steps` in a study file, with --study."
+_PLAIN_DATE = r"\d{4}-\d\d?-\d\d?([t ]\d\d?:\d\d(:\d\d(\.\d+)?)?( ?(z|utc|[-+]\d\d:\d\d))?)?"
 
 
 @dataclasses.dataclass
@@ -39,18 +41,20 @@ class _Seen:
     has_gaps: bool
 
 
-def _spread(runs: list[Finished]) -> Iterator[Finished]:
-    chosen = [runs[0], runs[-1], runs[len(runs) // 2], *runs[1:_MOST_TRIED]]
-    return iter({one.path: one for one in chosen}.values())
+def _spread(runs: list[Finished]) -> Iterator[tuple[int, Finished]]:
+    """Some of them, with their positions."""
+    chosen = [0, len(runs) - 1, len(runs) // 2, *range(1, min(_MOST_TRIED, len(runs)))]
+    return ((index, runs[index]) for index in dict.fromkeys(chosen))
 
 
 def only_field(runs: list[Finished], ids: str) -> str:
     """The --field that is meant, if the files have one result."""
     errors = []
-    for run in _spread(runs):
+    for index, run in _spread(runs):
         try:
-            with contextlib.closing(open_output(Path(run.shown), ids)) as output:
-                names = output.results()
+            with import_watch.reading(index, run.size):
+                with contextlib.closing(open_output(Path(run.shown), ids)) as output:
+                    names = output.results()
         except READING_ERRORS as error:
             errors.append(f"{run.shown} cannot be read: {error}")
             continue
@@ -64,66 +68,8 @@ def only_field(runs: list[Finished], ids: str) -> str:
     raise BadInput(errors[0])
 
 
-def _size_in(output: Output, name: str, is_vector: bool) -> int:
-    if not is_vector and (size := output.step_size(name)):
-        return size
-    for mesh in output.meshes(Sought(0, False, "")):
-        for size in mesh.cells, mesh.nodes:
-            try:
-                next(output.steps(Wanted(name, size, is_vector, any_mesh=True)))
-                return size
-            except NoSuchArray:
-                raise
-            except BadInput:
-                continue
-    raise BadInput(f"{output.path} does not say which axes of '{name}' are cells.\n  {_STUDY_FILE}")
-
-
-def _files_of(run: Finished, source: Source) -> list[Path]:
-    if not Path(run.shown).is_dir():
-        return [Path(run.shown)]
-    pattern = f"{run.shown}/{source.files}"
-    matched = map(Path, patterns.matches(pattern))
-    return in_order(pattern, {one: one.stat().st_mtime_ns for one in matched})
-
-
-def _steps_in(
-    files: list[Path], name: str, source: Source, job: dict[str, Any]
-) -> Iterator[tuple[Path, int, Step]]:
-    """Each with its file, which is still open, and its size."""
-    size = 0
-    for file in files:
-        with contextlib.closing(open_output(file, job["ids"])) as output:
-            size = size or _size_in(output, name, source.is_vector)
-            any_mesh = "--any-mesh" in job["for_the_feed"]
-            for step in output.steps(Wanted(name, size, source.is_vector, any_mesh=any_mesh)):
-                yield file, size, step
-
-
-def digest_of_values(run: Finished, options: list[str], job: dict[str, Any]) -> str:
-    """The same however the arrays are saved, even in single precision. Empty if that is unknown.
-
-    `options` are the feed's --field. The job's `dry_values` count as NaN.
-    """
-    arrays = []
-    try:
-        for source in map(Source.without_study, options):
-            for name in source.arrays:
-                digest = hashlib.sha256()
-                with contextlib.suppress(NoSuchArray), np.errstate(over="ignore"):
-                    for _, _, step in _steps_in(_files_of(run, source), name, source, job):
-                        values = np.ma.filled(step.values.astype("<f4"), np.nan)
-                        dry = np.isin(values, np.array(job["dry_values"][source.field], "f4"))
-                        values[dry | np.isnan(values)] = np.nan  # which has many forms, as has zero
-                        digest.update(np.ascontiguousarray(values + np.float32(0)).data)
-                    arrays.append(digest.digest())
-    except Exception:  # the feed will say why, if it cannot read them either
-        return ""
-    return hashlib.sha256(b"".join(sorted(arrays))).hexdigest()[:32] if arrays else ""
-
-
 def _look_at(run: Finished, source: Source, job: dict[str, Any]) -> _Seen:
-    files = _files_of(run, source)
+    files = files_of(run, source)
     found, lacking = [], []
     for name in source.arrays:  # some may be constant, as a bed is
         try:
@@ -140,7 +86,7 @@ def _look_at(run: Finished, source: Source, job: dict[str, Any]) -> _Seen:
 
 def _array_in(files: list[Path], name: str, source: Source, job: dict[str, Any]) -> _Seen:
     seen: _Seen | None = None
-    for file, size, step in _steps_in(files, name, source, job):
+    for file, size, step in steps_in(files, name, source, job):
         if not seen:
             centres = step.centres()
             seen = _Seen(file, size, step._replace(centres=lambda: centres), [], False)
@@ -151,33 +97,63 @@ def _array_in(files: list[Path], name: str, source: Source, job: dict[str, Any])
     return seen
 
 
+def _agreeing(sample: list[_Seen]) -> list[_Seen]:
+    """The most of them that have the same units and times."""
+
+    def like(one: _Seen) -> list[_Seen]:
+        usual = [timing_of(one.times)]
+        alike = (it for it in sample if it.first.units == one.first.units)
+        return [
+            it for it in alike if not misfits("", {0: timing_of(it.times)}, usual, False, False)
+        ]
+
+    return max(map(like, sample), key=lambda some: (len(some), bool(some[0].first.units)))
+
+
 def _usual(runs: list[Finished], source: Source, job: dict[str, Any]) -> list[_Seen]:
-    """Those of a few runs that have the commonest shape."""
-    by_shape, errors = collections.defaultdict(list), []
-    for run in _spread(runs):
+    """Those of a few runs that have the commonest shape, and the same units and times if any do."""
+    by_shape: dict[tuple[int, int], list[_Seen]] = collections.defaultdict(list)
+    errors = []
+    for index, run in _spread(runs):
         try:
-            seen = _look_at(run, source, job)
-            by_shape[seen.size, len(seen.times)].append(seen)
+            with import_watch.reading(index, run.size):
+                seen = _look_at(run, source, job)
+            (alike := by_shape[seen.size, len(seen.times)]).append(seen)
+            if len(alike) == _SAMPLED_RUNS or len(_agreeing(alike)) > _SAMPLED_RUNS // 2:
+                break
         except READING_ERRORS as error:
             is_ours = isinstance(error, BadInput)
             errors.append(str(error) if is_ours else f"{run.shown} cannot be read: {error}")
-        if max(map(len, by_shape.values()), default=0) > _SAMPLED_RUNS // 2:
-            break
     if not by_shape:
         raise BadInput(errors[0])
-    return by_shape[max(by_shape, key=lambda shape: (len(by_shape[shape]), shape))]
+    sample = by_shape[max(by_shape, key=lambda shape: (len(by_shape[shape]), shape))]
+    most = _agreeing(sample)
+    return most if most[1:] else most + [one for one in sample if one is not most[0]]
 
 
 def _time(sample: list[_Seen]) -> dict[str, Any] | None:
     first, *_ = whens = sample[0].times
-    word = clock.split_units(first.units)[0]
+    word, moment = clock.split_units(first.units)
     times = np.array([in_units_of(one, first).time for one in whens], float)
     if len(times) < 2 or not clock.seconds_in(word) or not (np.diff(times) > 0).all():
         return None
-    is_shared = all(one.times[0][:2] == first[:2] for one in sample)
-    if is_shared and first.calendar in ("", "standard", "gregorian", "proleptic_gregorian"):
+    usual, *others = (timing_of(one.times) for one in sample)
+    if not all(begin_alike(one, usual) for one in others):
+        _warn("the runs begin at different times, so the maps' times count from each first step.")
+        return {"times": (times - times[0]).tolist(), "units": word}
+    is_standard = first.calendar in ("", "standard", "gregorian", "proleptic_gregorian")
+    is_shared = all(begin_alike(one.by_calendar(), usual.by_calendar()) for one in others)
+    if moment and usual.zero is None:
+        _warn(f'the date in "{first.units}" cannot be read, so the maps\' times have none.')
+    if usual.zero is None or not (is_standard and is_shared):
+        return {"times": times.tolist(), "units": word}
+    if re.fullmatch(_PLAIN_DATE, moment) and "!" not in first.units:
         return {"times": times.tolist(), "units": first.units}
-    return {"times": (times - times[0]).tolist(), "units": word}
+    return {"times": times.tolist(), "units": f"{word} since {clock.moment_at(usual.zero)}"}
+
+
+def _warn(text: str) -> None:
+    print(f"warning: {text}", file=sys.stderr)
 
 
 def even_grid(centres: Any) -> dict[str, Any] | None:
@@ -225,9 +201,13 @@ def _check_are_runs(runs: list[Finished], sample: list[_Seen]) -> None:
 
 
 def keys_of(
-    runs: list[Finished], sources: list[Source], job: dict[str, Any], mesh_file: Path
+    runs: list[Finished], options: list[str], job: dict[str, Any], mesh_file: Path
 ) -> dict[str, Any]:
-    """For a new study. A mesh that is no grid is written to `mesh_file`."""
+    """For a new study. A mesh that is no grid is written to `mesh_file`.
+
+    `options` are the feed's --field. Call it in a worker.
+    """
+    sources = [*map(Source.without_study, options)]
     given, samples = job["keys"], {one.field: _usual(runs, one, job) for one in sources}
     main = max(samples.values(), key=lambda sample: len(sample[0].times))
     keys: dict[str, Any] = {"steps": len(main[0].times), "time": _time(main), "fields": {}}

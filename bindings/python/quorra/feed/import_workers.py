@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import ctypes
+import dataclasses
 import gc
 import importlib
 import multiprocessing
@@ -17,10 +18,10 @@ from typing import Any, Callable, Iterable, Sequence
 
 import quorra
 from quorra.errors import BadInput, QuorraError
-from quorra.feed import vtk_files
+from quorra.feed import import_watch, vtk_files
 from quorra.feed.child import PR_SET_PDEATHSIG
-from quorra.feed.import_files import Finished, as_pattern, stamp_of_all
-from quorra.feed.import_keys import digest_of_values
+from quorra.feed.import_contents import contents_of
+from quorra.feed.import_files import Contents, Finished, as_pattern
 from quorra.feed.import_record import note_attempt
 from quorra.feed.main import feed
 from quorra.feed.sender import Sender
@@ -29,10 +30,10 @@ _FOR_EACH_CORE = 6  # a small run spends most of its time waiting for its acknow
 _MOST_WORKERS = 64
 _HELD_BYTES = 1 << 30  # by all of them, since each keeps its run until then
 _BYTES_OF_A_CELL = 200  # for its id, its centre, and the copies of a step
+_CRASHED = "its reader crashed, ran out of memory, or never ended."
 _VTK_MODULES = "vtkmodules.vtkIOXML", "vtkmodules.vtkFiltersCore", "vtkmodules.util.numpy_support"
 
 _job: dict[str, Any] = {}  # the feed's; a fork hands it on
-_in_hand: Any = None
 
 
 def usual_workers(fields: Iterable[dict[str, Any]]) -> int:
@@ -57,18 +58,24 @@ def _begin(parent: int) -> None:
 
 
 class Workers(ProcessPoolExecutor):
-    """For `send_files` or `read_values`, with the ids of runs below `runs`."""
+    """For `send_files` or `read_contents`, with the ids of runs below `runs`."""
 
     def __init__(self, job: dict[str, Any], count: int, runs: int) -> None:
-        global _job, _in_hand
-        context = multiprocessing.get_context("fork")
-        _job, _in_hand = job, context.RawArray(ctypes.c_bool, runs)
+        global _job
+        _job, context = job, multiprocessing.get_context("fork")
+        import_watch.begin(runs)
         gc.freeze()  # or a worker's first collection would copy all that it shares
         super().__init__(count, context, _begin, (os.getpid(),))
 
-    def in_hand(self) -> list[int]:
-        """The runs that were being read when a worker died."""
-        return [run for run, is_so in enumerate(_in_hand) if is_so]
+    def __exit__(self, kind: Any, *_: object) -> None:
+        """After an interrupt, only the runs in hand go on. A second one ends those too."""
+        processes = [*self._processes.values()]
+        try:
+            self.shutdown(cancel_futures=kind is not None)
+        except KeyboardInterrupt:
+            for process in processes:
+                process.kill()
+            raise
 
 
 def despite_crashes(
@@ -83,25 +90,35 @@ def despite_crashes(
             try:
                 work(workers, ids)
             except BrokenExecutor:
-                suspects = workers.in_hand()
+                suspects = import_watch.in_hand()
                 if not suspects:
                     raise QuorraError("a worker was killed. Repeat the command.") from None
                 if len(ids) == 1:
-                    errors[ids[0]] = BadInput("its reader crashed, or ran out of memory.")
+                    errors[ids[0]] = BadInput(_CRASHED)
                 else:
                     rest = [run for run in ids if run not in suspects]
                     batches += [[run] for run in suspects] + [rest] * bool(rest)
     return errors
 
 
-def read_values(index: int, found: Finished, options: list[str]) -> str:
-    """Returns their digest. The job is the import's."""
-    _in_hand[index] = True
-    with warnings.catch_warnings():
+def from_a_sample(call: Callable[..., Any], runs: list[Finished], *arguments: Any) -> Any:
+    """What `call` makes of the runs, in a worker. One at which that dies is given a `fault`."""
+    while sound := [one for one in runs if not one.fault]:
+        with Workers({}, 1, len(sound)) as worker:
+            try:
+                return worker.submit(call, sound, *arguments).result()
+            except BrokenExecutor:
+                if not (suspects := import_watch.in_hand()):
+                    raise QuorraError("a worker was killed. Repeat the command.") from None
+                sound[suspects[0]].fault = _CRASHED
+    raise BadInput(f"{runs[0].shown}: {runs[0].fault}")
+
+
+def read_contents(index: int, found: Finished, options: list[str]) -> Contents:
+    """The job is the import's."""
+    with import_watch.reading(index, found.size), warnings.catch_warnings():
         warnings.simplefilter("ignore")  # the feed gives them
-        digest = digest_of_values(found, options, _job)
-    _in_hand[index] = False
-    return digest
+        return contents_of(found, options, _job)
 
 
 class _Checked(Sender):
@@ -113,11 +130,15 @@ class _Checked(Sender):
         files = self._found.files(self._within)
         if writer := self._job["writers"].of(set(files)):
             raise BadInput(f"{writer}. Import it once that has ended.")
-        if stamp_of_all(files) != self._found.stamp:
+        if files:
+            (now := dataclasses.replace(self._found)).examine(files)
+        if not files or now.stamp != self._found.stamp:
             raise BadInput("it has changed since the import began. Import it once it is whole.")
 
     def _finish(self, run: quorra.Run) -> None:
         self.check_files()
+        if not self._found.contents.values:
+            raise BadInput("its values have no checksum, so a copy of it would count again.")
         if self._job["has_any_ids"]:
             note_attempt(Path(self._job["dir"]), run.id, run.attempt)
         run._is_the_solver = False
@@ -127,15 +148,13 @@ class _Checked(Sender):
 def send_files(run: int, found: Finished, within: Sequence[str]) -> None:
     job = _job | {"run": run, "only_file": "" if within else as_pattern(found)}
     sender = _Checked(job, found, within)
-    _in_hand[run] = True
     try:
         os.chdir(found.path if within else Path(found.path).parent)
         sender.check_files()
-        with contextlib.ExitStack() as at_exit:
+        with import_watch.reading(run), contextlib.ExitStack() as at_exit:
             feed(job, sender, at_exit)
     except Exception as error:
         sender.abandon(str(error))
         raise
     finally:
         sender.abandon("it has ended")  # which frees one that has counted
-        _in_hand[run] = False

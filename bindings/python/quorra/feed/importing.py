@@ -14,30 +14,32 @@ import tempfile
 import warnings
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Callable, Iterator
+from typing import Any, Callable
 
 from quorra._api import Api
 from quorra._attempts import Attempts
 from quorra._command import run_program
+from quorra._definition import as_toml, export_and_stop, give_table, lock_folder
 from quorra._samples import Table
 from quorra.errors import BadInput, QuorraError, RunsFailed
-from quorra.feed import import_files, import_keys
+from quorra.feed import import_files, import_keys, import_timing
 from quorra.feed.import_files import Finished, Row
 from quorra.feed.import_kept import KeptRuns
-from quorra.feed.import_record import FOLDER, Matching, Record, begin_attempts, without_the_taken
+from quorra.feed.import_matching import Matching
+from quorra.feed.import_record import FOLDER, Entry, Record, begin_attempts, without_the_taken
 from quorra.feed.import_servers import take_servers
 from quorra.feed.import_workers import (
     Workers,
     despite_crashes,
+    from_a_sample,
     load_readers,
-    read_values,
+    read_contents,
     send_files,
     usual_workers,
 )
 from quorra.feed.main import decoded, read_sources
 from quorra.feed.series import Writers
 from quorra.feed.source import Source
-from quorra.study import as_toml, export_and_stop, give_table, lock_folder
 
 _INCOMPLETE, _REFUSED, _INTERRUPTED = 1, 2, 130  # as for the other commands
 _RESERVED = "run", "attempt", "home", "file"  # as names of the study's parameters
@@ -106,44 +108,92 @@ class _Import:
         is_planned = "count" in job["keys"].get("runs", {})
         self._has_own_file = is_planned or (job["has_begun"] and not self._record.keys)
         self._fields: list[str] = job["fields"] or self._record.fields
+        if not (job["fields"] or job["from"]):
+            self._recall_options()
+        self._weights: list[str] = job["keys"].get("weights", {}).get("columns", [])
+        self._columns: list[str] | None = None  # the study's inputs, once it has any runs
+        self._rows: dict[int, list[Entry]] = {}  # the entries that each row of the table may name
         self._left_out: list[tuple[Finished, str]] = []
         self._was_up = self._will_stop = self._has_any_ids = False
 
+    def _recall_options(self) -> None:
+        record = self._record
+        if record.other_fields:
+            raise BadInput(
+                f"earlier imports gave both --field {' '.join(record.fields)} and --field "
+                f"{' '.join(record.other_fields)}.\n  Say with --field which these files need."
+            )
+        self._job |= {name: it for name, it in record.options.items() if not self._job[name]}
+
+    def _note_options(self, have_counted: bool) -> None:
+        """Those of an import in which no run has counted may have been a mistake."""
+        record = self._record
+        if not (record.fields and have_counted):
+            record.fields = self._fields_of_files()
+            record.options = {name: self._job[name] for name in ("ids", "ended")}
+
+    def _fields_of_files(self) -> list[str]:
+        return self._fields
+
     def run(self) -> int:
         found = self._find()
-        if "table" in self._job and not self._has_own_file:
-            self._give_inputs(found)
+        has_table = "table" in self._job and not self._has_own_file
+        table = self._table_rows() if has_table else []
+        naming = import_files.rows_of(found, table, self._job["table_file"])[1] if table else []
+        self._examine(found)
+        self._start(found)
+        counted = self._counted() if self._job["has_begun"] or self._has_own_file else set()
+        self._forget_the_taken()
+        without_files = self._rows_without_files(found, table, naming)
+        self._read(found, counted)
+        before = counted
+        while True:
+            runs = self._give_ids(found + without_files, counted)
+            waiting = {run: one for run, one in runs.items() if run not in counted}
+            errors = {run: BadInput(one.fault) for run, one in waiting.items() if one.fault}
+            sound = {run: one for run, one in waiting.items() if not one.fault}
+            failures = errors | (self._send(sound, counted) if sound else {})
+            counted = self._counted()
+            if not self._forget_the_taken():
+                break
+        failures = {run: error for run, error in sorted(failures.items()) if run not in counted}
+        self._left_out += ((runs[run], _reason(error)) for run, error in failures.items())
+        self._left_out += ((one, one.fault) for one in without_files if one.fault)
+        failed = [
+            *failures,
+            *(it.run for it in self._record.entries if not it.digest and it.run not in counted),
+        ]
+        if not self._job["has_command"]:  # or its launcher may yet make them
+            for first in range(0, len(failed), _PAGE):
+                self._api().json("/v1/cancellations", {"runs": failed[first : first + _PAGE]})
+        total = self._api().json("/v1/status")["committed"]
+        old = len(runs.keys() & before)
+        new = len(runs) - old - len(failures)
+        if new and not self._job["from"] and {*self._fields} != {*self._record.fields}:
+            self._record.other_fields = self._fields
+            self._record.save(self._folder / "runs.json")
+        self._report(new, old, total)
+        return _INCOMPLETE if self._left_out else 0
+
+    def _start(self, found: list[Finished]) -> None:
+        """A new study that the import numbers starts only once it has rows."""
         is_up = self._job["has_begun"] and self._api().is_running()
         self._was_up = not take_servers(self._directory, is_up, self._at_exit)
         if is_up:
             self._stop_at_exit()
         if self._has_own_file:
             self._start_own(is_up)
+            self._weights = []
         elif self._job["has_begun"]:
             self._record.keys = self._keys(self._record.keys)
             self._start_ours(self._saved_record())
+        elif self._job["keys"].get("weights", {}).get("withdrawn"):
+            raise BadInput(
+                "weights.withdrawn names runs that the import has yet to number.\n  Import the "
+                "files without it, and find each one's run with `quorra runs`."
+            )
         else:
             self._record.keys = self._keys(self._keys_shown_by(found))
-        counted = self._counted() if self._job["has_begun"] or self._has_own_file else set()
-        self._forget_the_taken()
-        before = counted
-        while True:
-            self._left_out = []
-            runs = self._give_ids(found, counted)
-            waiting = {run: one for run, one in runs.items() if run not in counted}
-            errors = self._send(waiting) if waiting else {}
-            counted = self._counted()
-            if not self._forget_the_taken():
-                break
-        errors = {run: error for run, error in sorted(errors.items()) if run not in counted}
-        self._left_out += ((runs[run], _reason(error)) for run, error in errors.items())
-        if not self._job["has_command"]:  # or its launcher may yet make them
-            for first in range(0, len(errors), _PAGE):
-                self._api().json("/v1/cancellations", {"runs": [*errors][first : first + _PAGE]})
-        total = self._api().json("/v1/status")["committed"]
-        old = len(runs.keys() & before)
-        self._report(len(runs) - old - len(errors), old, total)
-        return _INCOMPLETE if self._left_out else 0
 
     def _forget_the_taken(self) -> bool:
         """Returns whether a solver had used any file's id. That file then needs another."""
@@ -178,12 +228,16 @@ class _Import:
         given = self._job["keys"]
         made = {"derive", "expression", "total"}
         sent = [name for name, one in given.get("fields", {}).items() if not made & one.keys()]
-        self._fields = self._fields or sent or [import_keys.only_field(found, self._job["ids"])]
+        load_readers(found[0].files(self._within(found[0])))
+        self._fields = self._fields or sent
+        if not self._fields:
+            self._fields = [from_a_sample(import_keys.only_field, found, self._job["ids"])]
         options = self._field_options(found[0])
         sources = [Source.without_study(text) for text in options]
         if {"cells", "nodes"} & given.keys() and "steps" in given:
             return {"fields": {one.field: {} for one in sources}}
-        keys = import_keys.keys_of(found, sources, self._job, self._folder / "mesh.vtu")
+        mesh_file = self._folder / "mesh.vtu"
+        keys = from_a_sample(import_keys.keys_of, found, options, self._job, mesh_file)
         return {name: keys[name] for name in keys if name != "cells" or "nodes" not in given}
 
     def _keys(self, known: dict[str, Any]) -> dict[str, Any]:
@@ -197,26 +251,36 @@ class _Import:
         names, *rows = self._job["table"]
         return [dict(zip(names, row)) for row in rows]
 
-    def _give_inputs(self, found: list[Finished]) -> None:
-        every, table = self._table_rows(), self._job["table_file"]
-        rows, naming = import_files.rows_of(found, every, table)
-        inputs = [_as_inputs(row, naming) for row in rows]
-        columns = self._columns_among(list(inputs[0]))
-        for one, row in zip(found, inputs):
-            one.inputs = {name: row[column] for name, column in columns.items()}
-        if unused := len(every) - len(rows):
-            print(f"warning: {unused} of the rows of {table} have no file.", file=sys.stderr)
+    def _rows_without_files(
+        self, found: list[Finished], table: list[Row], naming: list[str]
+    ) -> list[Finished]:
+        """Gives each file its inputs. The other rows matter only if the runs have weights."""
+        if not table:
+            return []
+        rows = [_as_inputs(row, naming) for row in table]
+        columns = self._columns_among(list(rows[0]))
+        rows = [{name: row[column] for name, column in columns.items()} for row in rows]
+        for one in found:
+            one.inputs = rows[one.row or 0]
+        keys = [it for it in _as_inputs(found[0].filled, []) if it in columns]
+        self._rows = _entries_by_row(self._record.entries, table, naming, rows, keys)
+        unused = sorted({*range(len(rows))} - {one.row for one in found})
+        if unused:
+            _warn(f"{len(unused)} of the rows of {self._job['table_file']} have no file.")
+        names = (table[row][naming[0]] if naming else "(no file)" for row in unused)
+        without = [Finished(it, "", it, {}, rows[row], row=row) for row, it in zip(unused, names)]
+        return without if self._weights else []
 
     def _columns_among(self, given: list[str]) -> dict[str, str]:
         """For each of the study's inputs, which its first import fixed, the table's column."""
         table, in_any_case = self._job["table_file"], {name.casefold(): name for name in given}
         columns = {}
-        for name in self._record.entries[0].inputs if self._record.entries else given:
+        for name in given if self._columns is None else self._columns:
             columns[name] = name if name in given else in_any_case.get(name.casefold(), "")
             if not columns[name]:
                 raise BadInput(f"{table} lacks the study's input {name}, so nothing was imported.")
         if extra := ", ".join(name for name in given if name not in columns.values()):
-            print(f"warning: the study began without {extra}, of {table}.", file=sys.stderr)
+            _warn(f"the study began without {extra}, of {table}.")
         return columns
 
     def _stop_at_exit(self) -> None:
@@ -239,26 +303,26 @@ class _Import:
     def _start_ours(self, before: Record) -> None:
         """The record is saved first, so that no run's id is given twice."""
         entries = self._record.entries
-        names = list(entries[0].inputs)
-        rows = [[_as_text(it.first_name), *(it.inputs[name] for name in names)] for it in entries]
+        names = [*dict.fromkeys(name for entry in entries for name in entry.inputs)]
+        rows = [[_as_text(it.first_name), *(it.inputs.get(n, "") for n in names)] for it in entries]
         self._record.save(self._folder / "runs.json")
         try:
-            give_table(self._folder, as_toml(self._record.keys), Table(["file", *names], rows))
+            keys, table = as_toml(self._record.keys), Table(["file", *names], rows)
+            published = give_table(self._folder, keys, table, as_toml(before.keys))
         except BadInput:
             before.save(self._folder / "runs.json")
             raise
+        self._columns, self._weights = published.columns[1:], published.weights
         self._stop_at_exit()
 
-    def _own_runs(self) -> Iterator[Row]:
-        first = 0
-        while first is not None:
-            page = self._api().json(f"/v1/runs?limit={_PAGE}&first={first}")
-            for run in page["runs"]:
-                yield {"run": str(run["run"])} | {k: str(v) for k, v in run["parameters"].items()}
-            first = page["next"]
+    def _own_runs(self) -> list[Row]:
+        return [
+            {"run": str(run["run"])} | {name: str(it) for name, it in run["parameters"].items()}
+            for run in self._api().runs()
+        ]
 
     def _ids_in_own(self, found: list[Finished], counted: set[int]) -> Callable[[Finished], int]:
-        own = list(self._own_runs())
+        own = self._own_runs()
         if len(own[0]) == 1 and not (found[0].filled or self._job["has_command"]):
             if "table" not in self._job:  # the runs are all alike, so any id will do
                 self._has_any_ids = True
@@ -270,6 +334,7 @@ class _Import:
             given = import_files.rows_of(found, self._table_rows(), self._job["table_file"])[0]
             for one, row in zip(found, given):
                 one.filled = {name: value for name, value in row.items() if name in own[0]}
+                one.otherwise = []
             if not found[0].filled:
                 raise BadInput(
                     f"{self._job['table_file']} has none of the study's columns: "
@@ -280,94 +345,104 @@ class _Import:
         return lambda one: int((one.inputs or {})["run"])
 
     def _new_row(self, found: Finished) -> int:
-        entries = self._record.entries
-        if entries and (found.inputs or {}).keys() != entries[0].inputs.keys():
+        if self._columns is not None and (found.inputs or {}).keys() != {*self._columns}:
             raise BadInput(
-                f"the study's runs have the inputs {list(entries[0].inputs)}, and {found.shown} "
-                f"would have {list(found.inputs or {})}.\n  Nothing was imported. Give a --table "
-                "with the same columns, or another --dir."
+                f"the study's runs have the inputs {self._columns}, and {found.shown} would have "
+                f"{list(found.inputs or {})}.\n  Nothing was imported. Give a --table with the "
+                "same columns, or another --dir."
             )
-        return len(entries)
+        return len(self._record.entries)
 
     def _within(self, found: Finished) -> list[str]:
         is_folder = os.path.isdir(found.path)
         return [Source.without_study(text).files for text in self._fields if is_folder]
 
-    def _with_digests(self, found: list[Finished]) -> list[Finished]:
+    def _examine(self, found: list[Finished]) -> None:
         """A file is read for its digest only if it is new, or its size or times have changed."""
-        known = {(entry.path, entry.stamp): entry.digest for entry in self._record.entries}
+        known = {
+            (path, entry.last_stamp or entry.stamp): entry.digest
+            for entry in self._record.entries
+            for path in (entry.path, *entry.former_paths)
+        }
         within = self._within(found[0])
 
         def look(one: Finished) -> str:
             try:
                 if not (files := one.files(within)):
                     return "it has none of the fields' files." if within else "it is no file."
-                one.stamp = import_files.stamp_of_all(files)
+                one.examine(files)
                 one.digest = known.get((one.path, one.stamp)) or import_files.digest_of_all(files)
-                return "" if any(it.stat().st_size for it in files) else "it is empty."
+                return "" if one.size else "it is empty."
             except (OSError, BadInput) as error:
                 return _reason(error)
 
-        faults = []
         threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)))
         with contextlib.ExitStack() as stack:
             stack.callback(threads.shutdown, cancel_futures=True)
             bar = stack.enter_context(_progress("checking", len(found)))
-            for fault in threads.map(look, found):
-                faults.append(fault)
+            for one, fault in zip(found, threads.map(look, found)):
+                one.fault = fault
                 bar.update()
-        self._left_out += ((one, fault) for one, fault in zip(found, faults) if fault)
-        return self._with_values([one for one, fault in zip(found, faults) if not fault])
+        if all(one.fault for one in found) and not self._job["has_begun"]:
+            raise BadInput(f"{found[0].shown}: {found[0].fault}")
 
-    def _dry_values(self) -> dict[str, list[float]]:
-        """For each field, the numbers that a file may hold in place of NaN."""
+    def _describe_fields(self) -> None:
+        """Adds their `cells` to the job, and the `dry_values` that a file may hold for NaN."""
         keys = self._job["keys"] if self._has_own_file else self._record.keys
-        fields = self._job.get("stored_marks") or keys.get("fields", {})
-        marks = {
-            name: [one[key] for key in ("missing", "fill_value") if key in one]
-            for name, one in fields.items()
-        }
-        return collections.defaultdict(list, marks)
+        fields = self._job.get("stored_fields") or keys.get("fields", {})
+        self._job["dry_values"], self._job["cells"] = collections.defaultdict(list), {}
+        for name, one in fields.items():
+            self._job["dry_values"][name] = [
+                one[it] for it in ("missing", "fill_value") if it in one
+            ]
+            place = keys.get("places", {}).get(one.get("place"), keys)
+            self._job["cells"][name] = one.get("cells") or place.get("cells") or place.get("nodes")
 
-    def _with_values(self, found: list[Finished]) -> list[Finished]:
-        known = {entry.digest: entry.values for entry in self._record.entries}
-        for one in found:
-            one.values = known.get(one.digest, "")
-        if not (unread := [index for index, one in enumerate(found) if not one.values]):
-            return found
+    def _read(self, found: list[Finished], counted: set[int]) -> None:
+        """Gives each its contents, which are known if it has the bytes of a counted run."""
+        known = {it.digest: it for it in self._record.entries if it.run in counted and it.timings}
+        for one in (one for one in found if one.digest in known):
+            one.contents = known[one.digest].contents()
+        unread = [at for at, one in enumerate(found) if not (one.contents.values or one.fault)]
+        if not unread:
+            return
         self._choose_fields()
-        self._job["dry_values"] = self._dry_values()
+        self._describe_fields()
         options, cores = self._field_options(found[0]), len(os.sched_getaffinity(0))
         load_readers(found[0].files(self._within(found[0])))
 
         def read(workers: Workers, indices: list[int]) -> None:
-            indices = [index for index in indices if not found[index].values]
-            arguments = indices, (found[it] for it in indices), itertools.repeat(options)
-            for index, values in zip(indices, workers.map(read_values, *arguments)):
-                found[index].values = values
+            indices = [index for index in indices if not found[index].contents.values]
+            futures = [workers.submit(read_contents, it, found[it], options) for it in indices]
+            for index, future in zip(indices, futures):
+                found[index].contents = future.result()
                 bar.update()
 
-        with _progress(
-            "comparing", len(unread)
-        ) as bar:  # one that crashes is named when it is sent
-            despite_crashes(self._job, min(self._job["jobs"] or cores, cores), unread, read)
-        return found
+        with _progress("comparing", len(unread)) as bar:
+            count = min(self._job["jobs"] or cores, cores)
+            for index, error in despite_crashes(self._job, count, unread, read).items():
+                found[index].fault = str(error)
 
     def _give_ids(self, found: list[Finished], counted: set[int]) -> dict[int, Finished]:
-        before = copy.deepcopy(self._record)
+        before, entries = copy.deepcopy(self._record), self._record.entries
         new_id = self._ids_in_own(found, counted) if self._has_own_file else self._new_row
-        matching = Matching(self._record.entries, counted, new_id, self._job["as_new"])
-        matching.match(self._with_digests(found), not isinstance(self, _ImportOfKept))
-        self._left_out += matching.doubts
-        for entry in self._record.entries:
+        # A folder without output may be no run, unless a row says that it is.
+        strays = [one for one in found if one.path and not one.stamp and one.inputs is None]
+        runs = [one for one in found if one.stamp or one.inputs is not None]
+        matching = Matching(entries, counted, new_id, self._job["as_new"], self._weights)
+        matching.match(runs, self._rows)
+        self._left_out = [(one, one.fault) for one in strays] + matching.doubts
+        for entry in entries:
             entry.has_any_id |= self._has_any_ids and entry.run not in counted
-        if not self._has_own_file and len(self._record.entries) > len(before.entries):
-            self._record.fields = self._record.fields or self._fields
+        self._note_options(any(entry.run in counted for entry in entries))
+        if not self._has_own_file and (len(entries) > len(before.entries) or matching.reweighted):
             self._start_ours(before)
-        elif self._record.entries:
+        elif entries:
             self._record.save(self._folder / "runs.json")
         else:
             raise BadInput(f"{self._left_out[0][0].shown}: {self._left_out[0][1]}")
+        if matching.reweighted:
+            _warn(f"the weights of {matching.reweighted} earlier runs have changed, as given.")
         needed = max(matching.runs, default=0) + 1
         if needed > self._api().json("/v1/status")["settings"]["run_count"]:
             self._api().json("/v1/settings", {"run_count": needed})
@@ -377,6 +452,10 @@ class _Import:
         if not self._fields:
             fields = self._api().json("/v1/study")["fields"]
             self._fields = [one["name"] for one in fields if not one["derived"]]
+            if self._record.entries and not self._job["from"]:
+                _warn(
+                    f"the earlier imports' --field is unknown, so it is {' '.join(self._fields)}."
+                )
 
     def _notes_attempts(self) -> bool:
         return any(entry.has_any_id for entry in self._record.entries)
@@ -391,21 +470,44 @@ class _Import:
             read_sources(job)  # a mistake in them is then reported once
         return job | {"writers": Writers(), "has_any_ids": self._notes_attempts()}
 
-    def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
+    def _misfits(
+        self, runs: dict[int, Finished], counted: set[int], fields: dict[str, Any]
+    ) -> dict[int, BaseException]:
+        """Those whose times or length are unlike the others', where the feed cannot tell."""
+        errors: dict[int, BaseException] = {}
+        sent = [it.timings for it in self._record.entries if it.run in counted]
+        for source in map(Source.without_study, self._field_options(next(iter(runs.values())))):
+            name, field = source.field, fields[source.field]
+            if field["any_times"] or source.by_time or (source.only_last and self._job["ended"]):
+                continue
+            timings = {run: one.contents.timings.get(name) for run, one in runs.items()}
+            new = {run: import_timing.Timing(*it) for run, it in timings.items() if it}
+            old = [import_timing.Timing(*it[name]) for it in sent if name in it]
+            if new:
+                whys = import_timing.misfits(name, new, old, source.only_last, "time" in field)
+                errors |= {run: BadInput(why) for run, why in whys.items()}
+        return errors
+
+    def _send(self, runs: dict[int, Finished], counted: set[int]) -> dict[int, BaseException]:
         """Returns why each that failed did."""
         first = next(iter(runs.values()))
         job, within = self._feeds_job(first), self._within(first)
         count = min(self._job["jobs"] or usual_workers(job["fields"].values()), len(runs))
         load_readers(first.files(within))
-        errors: dict[int, BaseException] = {}
+        errors = self._misfits(runs, counted, job["fields"])
+        # The first run to count binds the others to its units, so the commonest go first.
+        by_units = collections.defaultdict(list)
+        for run in (run for run in runs if run not in errors):
+            by_units[tuple(runs[run].contents.units)].append(run)
 
         def send(workers: Workers, ids: list[int]) -> None:
             arguments = {run: (runs[run], within) for run in ids}
             errors.update(self._attempt(workers, send_files, arguments, bar))
 
         with _progress("importing", len(runs)) as bar:
-            crashes = despite_crashes(job, count, list(runs), send)
-        return errors | crashes
+            for alike in sorted(by_units.values(), key=len, reverse=True):
+                errors.update(despite_crashes(job, count, alike, send))
+        return errors
 
     def _attempt(
         self, executor: Executor, call: Callable[..., None], arguments: dict[int, Any], bar: Any
@@ -460,29 +562,69 @@ class _ImportOfKept(_Import):
             one.inputs = _as_inputs(one.inputs or {}, ["file"])
         return found
 
+    def _fields_of_files(self) -> list[str]:
+        return self._kept.fields_of_files()
+
+    def _examine(self, found: list[Finished]) -> None:
+        """They have no files here."""
+
+    def _rows_without_files(self, *_: Any) -> list[Finished]:
+        missing = self._kept.missing() if self._weights else []
+        for one in missing:
+            one.inputs = _as_inputs(one.inputs or {}, ["file"])
+        return missing
+
     def _keys_shown_by(self, found: list[Finished]) -> dict[str, Any]:
         return self._kept.keys(self._job.get("mesh"), self._folder / "mesh.vtu")
 
     def _ids_in_own(self, found: list[Finished], counted: set[int]) -> Callable[[Finished], int]:
-        if len(next(self._own_runs())) > 1 or self._job["has_command"]:
+        if len(self._own_runs()[0]) > 1 or self._job["has_command"]:
             raise BadInput(
                 f"the study in {self._directory} has inputs or a command of its own, so it cannot "
                 "take another's runs.\n  Import both studies into a new --dir."
             )
         return super()._ids_in_own(found, counted)
 
-    def _with_digests(self, found: list[Finished]) -> list[Finished]:
+    def _read(self, found: list[Finished], counted: set[int]) -> None:
         if self._job["has_begun"] or self._has_own_file:
-            self._kept.check_fits(self._api().json("/v1/study"))
-        return found
+            keys = self._job["keys"] if self._has_own_file else self._record.keys
+            self._kept.check_fits(self._api().json("/v1/study"), keys.get("fields", {}))
+        self._describe_fields()
+        known = {it.origin: it.contents() for it in self._record.entries if it.run in counted}
+        for one in (one for one in found if not one.contents.values):
+            dry_values = self._job["dry_values"]
+            one.contents = known.get(one.origin) or self._kept.contents_of(one, dry_values)
 
-    def _send(self, runs: dict[int, Finished]) -> dict[int, BaseException]:
+    def _send(self, runs: dict[int, Finished], counted: set[int]) -> dict[int, BaseException]:
         study, centres = self._api().json("/v1/study"), self._kept.centres()
         count = self._job["jobs"] or usual_workers(study["fields"])
         rest = self._directory, centres, self._notes_attempts()
         arguments = {run: (one, *rest) for run, one in runs.items()}
         with _progress("importing", len(runs)) as bar, ThreadPoolExecutor(count) as threads:
             return self._attempt(threads, self._kept.send, arguments, bar)
+
+
+def _entries_by_row(
+    entries: list[Entry], table: list[Row], naming: list[str], inputs: list[Row], keys: list[str]
+) -> dict[int, list[Entry]]:
+    """Those that each row may be of: by the name in its column `naming`, or else by its `keys`."""
+    if naming:
+        files = [Finished(it.path or it.name, it.path, it.name) for it in entries]
+        rows = import_files.rows_by_name(files, table, naming[0])
+    else:
+        files = [
+            Finished("", "", "", {name: it.inputs.get(name, "") for name in keys}) for it in entries
+        ]
+        rows = import_files.rows_by_placeholders(files, inputs, "") if files else []
+    by_row = collections.defaultdict(list)
+    for entry, its_rows in zip(entries, rows):
+        for row in its_rows:
+            by_row[row].append(entry)
+    return by_row
+
+
+def _warn(text: str) -> None:
+    print(f"warning: {text}", file=sys.stderr)
 
 
 def _as_inputs(row: Row, but: list[str]) -> Row:
@@ -512,7 +654,9 @@ def main(descriptor: str) -> int:
     """That file has the JSON that src/cli/import.cpp makes. Returns the exit code."""
     with open(int(descriptor), "rb") as stream:
         job = decoded(json.load(stream))
-    job["keys"] = json.loads(job["keys"])
+    job["keys"] = json.loads(os.fsencode(job["keys"]))  # these two are in UTF-8 in any locale
+    if "table" in job:
+        job["table"] = [[os.fsencode(text).decode() for text in row] for row in job["table"]]
     for name in "QUORRA_RUN", "QUORRA_CLAIM", "QUORRA_RESTART_DIR", "QUORRA_WORK_DIR":
         os.environ.pop(name, None)
     os.environ.update(HDF5_USE_FILE_LOCKING="FALSE", NCRCENV_IGNORE="1")

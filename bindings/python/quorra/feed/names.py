@@ -85,6 +85,16 @@ def is_stack(dimension: str) -> bool:
     return bool(re.search(stacks, dimension.lower()))
 
 
+def is_ensemble(dimension: str, scale: Variable | None, is_alone: bool) -> bool:
+    """Whether each of its indices is a run. An axis that `is_alone` may be a frame's members."""
+    clues = [*map(scale.text, ("standard_name", "axis", "_CoordinateAxisType"))] if scale else []
+    plainly = r"n?(reali[sz]ations?|ens(emble)?s?(members?)?)(id|index|number)?\d*"
+    likely = r"n?(member|run|scenario|sample|event|simulation|number)s?(id|index)?"
+    return any(re.fullmatch(plainly, plain(it)) or it == "E" for it in clues) or bool(
+        re.fullmatch(plainly if is_alone else f"{plainly}|{likely}", plain(dimension))
+    )
+
+
 def is_origin(name: str) -> bool:
     """Of an attribute that places a whole grid, as WRF's CEN_LON does."""
     origins = "[xy]?origin[xy]?|[xy]ll(corner|center)|cen(lon|lat)|[ij]parentstart"

@@ -75,6 +75,7 @@ class Step(NamedTuple):
     hints: tuple[str, ...] = ()  # units that it has if it measures what one of them does
     is_classes: bool = False  # the values are their numbers
     row: str = ""  # its name, if the array's rows are different quantities, and not steps
+    rounding: float = 0  # the step between two values, if the file says that they are packed
     ids: Any = None  # of the rows, if they are only some of the study's cells and the file says
 
 

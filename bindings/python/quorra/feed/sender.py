@@ -9,7 +9,7 @@ import numpy as np
 
 import quorra
 from quorra import _native
-from quorra.errors import BadInput
+from quorra.errors import BadInput, Refused
 from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.ending import Ending
 from quorra.feed.meaning import check_made_fields
@@ -198,8 +198,19 @@ class Sender:
                 raise BadInput(
                     f"the times of '{source.field}' were edited during this run.\n  Run it again."
                 )
+        shared = [it for one in sources for it in one.units_for_all()]
+        for what, form, _ in shared:
+            self.run._declare_order(what, form)
         self.run._declare_ended()
-        self._finish(self.run)
+        try:
+            self._finish(self.run)
+        except Refused as error:
+            for what, _, units in (one for one in shared if f" {one[0]} is not" in str(error)):
+                raise BadInput(
+                    f"its files say {units}, and the other runs differ in the {what}.\n  One map "
+                    "cannot mix them. Convert this run's in an expression, as in =h * 0.3048."
+                ) from None
+            raise
 
     def _finish(self, run: quorra.Run) -> None:
         print(f"quorra feed: run {run.id} counts from epoch {run.finish()}.", flush=True)

@@ -75,6 +75,16 @@ def _from_before(file: Path) -> BadInput:
     )
 
 
+def has_a_reader(path: Path) -> bool:
+    suffixes = vtk_files.SUFFIXES + xdmf.SUFFIXES + NETCDF_SUFFIXES + HDF5_SUFFIXES
+    try:
+        return path.suffix.lower() in suffixes or (
+            path.is_file() and bool(selafin.is_selafin(path) or reader_by_content(path))
+        )
+    except OSError:
+        return True  # which will say why it cannot be read
+
+
 def open_output(path: Path, ids: str = "", progress: selafin.Progress | None = None) -> Output:
     """`progress` is what has been read of it while it grew."""
     suffix = path.suffix.lower()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import re
+import zlib
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
@@ -11,7 +12,7 @@ import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
-from quorra.feed import continued, formula, globe, meaning, patterns, quantities
+from quorra.feed import continued, datums, formula, globe, meaning, patterns, quantities
 from quorra.feed.agreement import (
     Times,
     are_apart,
@@ -106,6 +107,7 @@ class Source:
         self._times_seen = Times(self.files, self.field, self.steps, None)  # with those left out
         self._any_times: bool = field.get("any_times", False)
         self._units: str = field.get("units", "")
+        self._stated: dict[str, str] = {}  # the units of each array
         self._rows: dict[str, str] = {}  # that it has given, by array
         self._findings = {"times": "not checked, by --any-times"} if self._any_times else {}
         self._may_move: bool = field.get("moving_mesh", False)
@@ -193,6 +195,22 @@ class Source:
         """Between its steps, if their times have no units, and so only other runs can check it."""
         return self._times.bare_interval
 
+    def units_for_all(self) -> Iterator[tuple[str, str, str]]:
+        """What its files state, and the field does not, so that only other runs can check it.
+
+        Each is the subject, a form that is the same for every spelling, and the file's own words.
+        """
+        for name, units in self._stated.items():
+            subject = f"'{self.field}'"
+            if self._formula:  # another expression may convert others
+                code = zlib.crc32(repr(self._formula["program"]).encode())
+                subject = f"'{name}' in expression {code:x} of {subject}"
+            known = quantities.measure(units)
+            if known and (self._formula or not quantities.are_stated(self._units)):
+                yield f"units of {subject}", f"{known[0]:.5g} {known[1]}", units
+            for aspect, word in datums.stated_in(units).items():
+                yield f"{aspect} of {subject}", word, units
+
     def shortfall(self, sent: int) -> str:
         """How much of a whole run so many steps are, unless they are all of it."""
         if self.time is not None:
@@ -274,6 +292,12 @@ class Source:
 
     def _meaning_of(self, name: str, output: Output, step: Step) -> meaning.Terms:
         what = f"'{name}' in {output.path}"
+        if not self._formula and (aspect := datums.difference(step.units, self._units)):
+            raise BadInput(
+                f"{what} is in {step.units}, and the maps would show it as {self._units}, which "
+                f"has another {aspect}.\n  Convert it in an expression, as in =level - 2.33."
+            )
+        self._stated[name] = step.units or self._stated.get(name, "")
         if (first := self._rows.setdefault(name, step.row)) != step.row:
             raise BadInput(
                 f"the rows of {what} are not steps: one is {first}, and another {step.row}.\n"
