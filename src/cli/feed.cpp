@@ -200,7 +200,8 @@ int feed(const std::string& path, const FeedOptions& options) {
   if (path.empty() && !has_file)
     throw UserError("--dir is required.\n  Or, with --preview, give the study file with --study.");
   std::vector<std::string> command;
-  if (options.describe_in.empty()) command = study::feed_command("main");
+  if (options.describe_in.empty())
+    command = study::feed_command("main", study::packages_to_read(options.sources));
   const study::StudyDirectory directory(
       has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
                : replays_or(path));

@@ -125,7 +125,13 @@ int import_runs(const std::string& path, const ImportOptions& options) {
   } else {
     job["has_command"] = bool(keys["runs"]["command"]);
   }
-  become_python(study::feed_command("importing"),
+  std::vector<std::string> names = options.fields;
+  for (const std::string& pattern : options.patterns) {
+    names.push_back(pattern);
+    if (!std::filesystem::is_directory(pattern)) continue;
+    for (const std::filesystem::path& file : list_folder(pattern)) names.push_back(file.filename());
+  }
+  become_python(study::feed_command("importing", study::packages_to_read(names)),
                 std::to_string(file_to_inherit(bytewise(job).dump())));
 }
 

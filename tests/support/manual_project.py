@@ -19,11 +19,12 @@ RUNS, STEPS = 4, 12
 WEST, SOUTH, COLUMNS, ROWS = 453_000, 206_355, 131, 10  # of the trial's nodes, 10 m apart
 
 SOLVER = """
-import numpy as np, quorra
+import sys, numpy as np, quorra
+size = float([*sys.argv, 1][1])
 with quorra.attach(np.arange({cells})) as run:
     for step in range(run.steps):
         for field in run.fields:
-            run.send(field, step, np.linspace(0, (run.id + 1) * (step + 1) / 50, {cells}))
+            run.send(field, step, np.linspace(0, (run.id + size) * (step + 1) / 50, {cells}))
 """
 
 
@@ -77,7 +78,7 @@ STUDIES: dict[str, Keys] = {
     "levee": joined(GRID, DRAWN, first_study_in("docs/guide/scenarios.md"), LAUNCHED),
     "national": joined(GRID, {"mesh": {"origin": [260_000, 140_000], "spacing": [500, 5000]}}),
     "pilot": KEPT,
-    "second": KEPT,
+    "second": joined(KEPT, {"runs": {"command": ["python3", "solver.py", "0.5"]}}),
 }
 
 

@@ -173,11 +173,11 @@ HostStart prepare_start(const study::StudyDirectory& directory, const Request& r
   return start;
 }
 
-// The servers are then this command's, so the next import must not stop them. A living import holds
-// the lock. See bindings/python/quorra/feed/import_servers.py.
-static void take_over_from_a_killed_import(const study::StudyDirectory& directory) {
+// The servers are then this command's, so no import must stop them, unless this is its own child.
+// See bindings/python/quorra/feed/import_servers.py.
+static void take_over_from_an_import(const study::StudyDirectory& directory) {
   const std::filesystem::path mark = directory.path() / "import" / "has-the-servers";
-  if (!FileLock::holder(mark)) ::unlink(reach_name(mark).c_str());
+  if (FileLock::holder(mark) != ::getppid()) ::unlink(reach_name(mark).c_str());
 }
 
 // A reader records itself there, and on a full disk it can only overwrite an item.
@@ -193,7 +193,7 @@ void commit_to_start(const HostStart& start) {
   WriteGuard::check();
   if (!here.data_dir.empty()) study::Trust(directory.path()).make_data_folder(here.data_dir);
   mend(directory);
-  if (!start.is_a_boot) take_over_from_a_killed_import(directory);
+  if (!start.is_a_boot) take_over_from_an_import(directory);
   directory.migrate();
   directory.renew_spares();
   study::FileHighWaterMark::give_a_name(directory);

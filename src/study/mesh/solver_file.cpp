@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <mutex>
+#include <regex>
 
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
@@ -27,17 +28,19 @@ sys.exit(main(*sys.argv[3:])))";
 constexpr char kProbe[] = R"(import sys
 sys.path[:] = filter(None, sys.path)
 import importlib.util
-sys.exit(sys.version_info < (3, 10) or not importlib.util.find_spec("numpy")))";
+sys.exit(sys.version_info < (3, 10) or not all(map(importlib.util.find_spec, sys.argv[1:]))))";
 
 constexpr size_t kHeadBytes = 1 << 16;
 
-std::string choose_python() {
+// One that has only NumPy will say what it lacks.
+std::string choose_python(const std::vector<std::string>& packages) {
   if (const char* const chosen = std::getenv("QUORRA_PYTHON")) return chosen;
   for (const char* python : {"python3", "/usr/bin/python3"}) {
-    if (run_tool({python, "-c", kProbe}, own_environment(), std::chrono::minutes(5)).succeeded) {
-      return python;
-    }
+    std::vector<std::string> probe = {python, "-c", kProbe, "numpy"};
+    probe.insert(probe.end(), packages.begin(), packages.end());
+    if (run_tool(probe, own_environment(), std::chrono::minutes(5)).succeeded) return python;
   }
+  if (!packages.empty()) return choose_python({});
   throw UserError(
       "reading a solver's files needs a Python with NumPy, of version 3.10 or later, and python3 "
       "is "
@@ -61,7 +64,7 @@ std::shared_ptr<const std::string> as_feed_reads(const MeshSpec& spec, uint64_t 
   const Key key = {words, facts.st_ino, facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec};
   const std::lock_guard lock(mutex);
   if (last.first == key) return last.second;
-  std::vector<std::string> command = feed_command("mesh_file");
+  std::vector<std::string> command = feed_command("mesh_file", packages_to_read({spec.file}));
   command.insert(command.end(), words.begin(), words.end());
   ToolResult result = run_tool(command, own_environment(), std::chrono::hours(1));
   const size_t start = result.output.find("<VTKFile");  // Python may warn of something first
@@ -73,8 +76,22 @@ std::shared_ptr<const std::string> as_feed_reads(const MeshSpec& spec, uint64_t 
 
 }  // namespace
 
-std::vector<std::string> feed_command(const std::string& module) {
-  return {choose_python(), "-c", fmt::format(kProgram, module), installed("python"),
+std::vector<std::string> packages_to_read(const std::vector<std::string>& files) {
+  static const std::pair<const char*, std::regex> kPackages[] = {
+      {"h5py", std::regex(R"(\.(h5|hdf5?|xd?mf)\b)", std::regex::icase)},
+      {"netCDF4", std::regex(R"(\.(nc4?|cdf)\b)", std::regex::icase)},
+      {"vtkmodules", std::regex(R"(\.p?vt[kupirs]\b)", std::regex::icase)}};
+  std::vector<std::string> packages;
+  for (const auto& one : kPackages) {
+    const auto needs = [&](const std::string& file) { return std::regex_search(file, one.second); };
+    if (std::ranges::any_of(files, needs)) packages.emplace_back(one.first);
+  }
+  return packages;
+}
+
+std::vector<std::string> feed_command(const std::string& module,
+                                      const std::vector<std::string>& packages) {
+  return {choose_python(packages), "-c", fmt::format(kProgram, module), installed("python"),
           installed("lib/python3/dist-packages")};
 }
 

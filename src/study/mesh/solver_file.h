@@ -10,7 +10,12 @@
 namespace quorra::study {
 
 // The command that calls main() of that module of the feed, with any words that are added to it.
-std::vector<std::string> feed_command(const std::string& module);
+// Its Python is the first that has the `packages`, if any has.
+std::vector<std::string> feed_command(const std::string& module,
+                                      const std::vector<std::string>& packages);
+
+// The Python packages that such files or patterns need, by their suffixes.
+std::vector<std::string> packages_to_read(const std::vector<std::string>& files);
 
 struct MeshFile {
   std::shared_ptr<const std::string> vtu;  // the file itself, or what the feed has made of it

@@ -61,6 +61,17 @@ def _as_far_as_it_reaches(wanted: Wanted, dimensions: list[Dimension], ids: Any)
     return wanted
 
 
+def _centres_of_a_thin_window(dimensions: list[Dimension], wanted: Wanted) -> Any:
+    """A function that gives them, if it is one cell wide. A Grid has no axis of that size."""
+    own = {one.role: one.variable for one in dimensions}
+    axes = [own.get(role) for role in "zyx"[3 - len(wanted.grid) :]]
+    if 1 not in wanted.grid or not all(axes):
+        return None
+    lines = np.meshgrid(*(np.sort(one.numbers().ravel()) for one in axes if one), indexing="ij")
+    centres = np.stack([one.ravel() for one in lines[::-1]], axis=-1)
+    return lambda: centres
+
+
 def _stored_steps(array: Variable, axis: int | None, fill_value: float | None) -> Iterator[Any]:
     """Small ones are read together, since a read and its decoding have a large fixed cost."""
     if axis is None:
@@ -113,7 +124,8 @@ class _ArrayFile(Output):
         ids = self._ids_of_footprint(array, wanted)
         around, dimensions = self._surroundings(array), self._dimensions(array)
         self._check_is_one_run(wanted.name, dimensions)
-        wanted = _as_far_as_it_reaches(wanted, dimensions, ids)
+        whole, wanted = wanted, _as_far_as_it_reaches(wanted, dimensions, ids)
+        thin = _centres_of_a_thin_window(dimensions, wanted) if wanted.grid != whole.grid else None
         if not array.fills():  # the file may give one for all its arrays
             array = array._replace(attributes=around.fills() | array.attributes)
         cells = wanted.cells
@@ -133,7 +145,7 @@ class _ArrayFile(Output):
                 marks = places.landmarks()
                 moves = any(one.moves for one in marks)
                 grid = self._grid(sizes, places, wanted)
-                centres = functools.cache(functools.partial(_first_centres, grid, cells))
+                centres = thin or functools.cache(functools.partial(_first_centres, grid, cells))
                 placed_by = ", ".join(dict.fromkeys(one.name for one in places.found.values()))
                 facts: Any = {"directions": grid.directions(), "placed_by": placed_by}
                 facts |= {"is_turned": not grid.is_in_order(), "hints": hints}
@@ -176,8 +188,9 @@ class _ArrayFile(Output):
         for one in others:
             if names.is_ensemble(one.name, one.variable, is_alone=len(others) == 1):
                 raise BadInput(
-                    f"'{name}' in {self.path} has {one.size} runs along its axis '{one.name}', "
-                    "which would be taken for one.\n  Save each of them in a file of its own."
+                    f"'{name}' in {self.path} has the shape {tuple(it.size for it in dimensions)}, "
+                    f"with {one.size} runs along its axis '{one.name}'.\n  They would be taken for "
+                    "one run. Save each of them in a file of its own."
                 )
 
     def results(self) -> list[str]:

@@ -9,9 +9,11 @@ from typing import Any
 import numpy as np
 
 from quorra.errors import BadInput
+from quorra.feed.grid import single_round_off
 from quorra.feed.output import Step, no_cells_in
 
 _MOST_OFFSET = 0.1  # of a cell's width, between a window's centres and the grid's
+_MOST_ROUND_OFF = 0.25  # likewise, beyond which a coordinate no longer says which cell is meant
 
 
 class Footprint:
@@ -73,7 +75,9 @@ class Footprint:
             )
         at = (centres[:, : len(shape)] - self._field["first_centre"]) / self._field["spacing"]
         nearest = np.round(at)
-        if ((np.abs(at - nearest) <= _MOST_OFFSET) & (nearest >= 0) & (nearest < shape)).all():
+        rounded = single_round_off(centres[:, : len(shape)]) / self._field["spacing"]
+        allowed = _MOST_OFFSET + np.minimum(rounded, _MOST_ROUND_OFF)
+        if ((np.abs(at - nearest) <= allowed) & (nearest >= 0) & (nearest < shape)).all():
             ids = np.ravel_multi_index(tuple(nearest.astype(np.int64).T), shape, order="F")
             if len(np.unique(ids)) == len(ids) == math.prod(np.ptp(nearest, axis=0) + 1):
                 return ids

@@ -245,5 +245,11 @@ def is_monotonic(coordinates: Any) -> bool:
     return bool((np.diff(coordinates) > 0).all() or (np.diff(coordinates) < 0).all())
 
 
+def single_round_off(centres: Any) -> Any:
+    """For each column, the most that single precision may have moved it, if it could be that."""
+    is_single = (centres == centres.astype("f4")).all(0)
+    return np.spacing(np.abs(centres).max(0).astype("f4")) / 2 * is_single
+
+
 def are_indices(coordinates: Any) -> bool:
     return coordinates[0] in (0, 1) and (np.diff(coordinates) == 1).all()

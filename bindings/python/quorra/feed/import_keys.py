@@ -15,6 +15,7 @@ import numpy as np
 from quorra.errors import BadInput
 from quorra.feed import clock, import_watch
 from quorra.feed.agreement import in_units_of
+from quorra.feed.grid import single_round_off
 from quorra.feed.import_contents import files_of, steps_in
 from quorra.feed.import_files import Finished
 from quorra.feed.import_timing import begin_alike, misfits, timing_of
@@ -163,12 +164,32 @@ def even_grid(centres: Any) -> dict[str, Any] | None:
     axes = [np.unique(centres[:, axis]) for axis in (0, 1)]
     if min(map(len, axes)) < 2 or len(axes[0]) * len(axes[1]) != len(centres):
         return None
-    spacing = np.array([np.ptp(one) / (len(one) - 1) for one in axes], float)
-    even = np.meshgrid(*(np.linspace(one[0], one[-1], len(one)) for one in axes))
-    if (abs(np.stack(even, -1).reshape(-1, 2) - centres[:, :2]) > 1e-3 * spacing).any():
+    lines = [*map(_even_line, axes, single_round_off(centres[:, :2]))]
+    in_order = np.stack(np.meshgrid(*axes), -1).reshape(-1, 2)
+    if None in lines or not np.array_equal(in_order, centres[:, :2]):
         return None
-    origin = centres[0, :2] - spacing / 2
-    return {"shape": [*map(len, axes)], "origin": origin.tolist(), "spacing": spacing.tolist()}
+    origin, spacing = zip(*filter(None, lines))
+    return {"shape": [*map(len, axes)], "origin": [*origin], "spacing": [*spacing]}
+
+
+def _even_line(centres: Any, round_off: float) -> tuple[float, float] | None:
+    """Its origin and spacing. If its centres have been rounded, the shortest that give those."""
+    centres, steps = np.asarray(centres, float), np.arange(len(centres)) + 0.5
+    exact = float(np.ptp(centres) / (len(centres) - 1))
+    if np.abs(centres[0] + (steps - 0.5) * exact - centres).max() <= 1e-3 * exact:
+        return float(centres[0] - exact / 2), exact
+    doubt = 2 * round_off / (len(centres) - 1)
+    for spacing in (
+        float(f"{near:.{digits}g}")
+        for digits in range(1, 10)
+        for near in exact + doubt * np.array([0, -0.5, 0.5, -1, 1])
+    ):
+        origins = centres - steps * spacing
+        middle = float(origins.max() + origins.min()) / 2
+        for origin in (round(middle, digits) for digits in range(10)):
+            if np.abs(origins - origin).max() <= min(round_off, spacing / 4):
+                return origin, spacing
+    return None
 
 
 def _place(seen: _Seen, ids: str, mesh_file: Path) -> dict[str, Any]:

@@ -1,7 +1,7 @@
 """Which servers an import must stop: those that it starts, and those that a killed import started.
 
 An import that starts them leaves a mark in the study's directory, and holds a lock on it. Any other
-command that starts the study removes a mark that nobody holds: see src/cli/start/host_start.cpp.
+command that starts the study removes the mark: see src/cli/start/host_start.cpp.
 """
 
 from __future__ import annotations
@@ -10,12 +10,15 @@ import contextlib
 import fcntl
 import os
 from pathlib import Path
+from typing import Callable
 
 from quorra.feed.import_record import FOLDER
 
 
-def take_servers(directory: Path, are_up: bool, at_exit: contextlib.ExitStack) -> bool:
-    """Returns whether they are this import's to stop. Call it before starting them."""
+def take_servers(
+    directory: Path, are_up: bool, at_exit: contextlib.ExitStack
+) -> Callable[[], bool]:
+    """The result says whether they are still this import's to stop. Call it before they start."""
     mark = directory / FOLDER / "has-the-servers"
     try:
         if not are_up:
@@ -24,6 +27,6 @@ def take_servers(directory: Path, are_up: bool, at_exit: contextlib.ExitStack) -
         at_exit.callback(os.close, lock)
         fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # which no forked worker inherits
     except OSError:  # there is no mark, another import has it, or the disk is full
-        return not are_up
+        return lambda: not are_up
     at_exit.callback(mark.unlink, missing_ok=True)
-    return True
+    return mark.exists

@@ -114,7 +114,8 @@ class _Import:
         self._columns: list[str] | None = None  # the study's inputs, once it has any runs
         self._rows: dict[int, list[Entry]] = {}  # the entries that each row of the table may name
         self._left_out: list[tuple[Finished, str]] = []
-        self._was_up = self._will_stop = self._has_any_ids = False
+        self._are_ours: Callable[[], bool] = bool  # the servers
+        self._will_stop = self._has_any_ids = False
 
     def _recall_options(self) -> None:
         record = self._record
@@ -178,7 +179,7 @@ class _Import:
     def _start(self, found: list[Finished]) -> None:
         """A new study that the import numbers starts only once it has rows."""
         is_up = self._job["has_begun"] and self._api().is_running()
-        self._was_up = not take_servers(self._directory, is_up, self._at_exit)
+        self._are_ours = take_servers(self._directory, is_up, self._at_exit)
         if is_up:
             self._stop_at_exit()
         if self._has_own_file:
@@ -284,8 +285,12 @@ class _Import:
         return columns
 
     def _stop_at_exit(self) -> None:
-        if not (self._was_up or self._will_stop):
-            self._at_exit.callback(export_and_stop, self._directory)
+        def stop() -> None:
+            if self._are_ours():
+                export_and_stop(self._directory)
+
+        if not self._will_stop:
+            self._at_exit.callback(stop)
             self._will_stop = True
 
     def _start_own(self, is_up: bool) -> None:
@@ -532,7 +537,7 @@ class _Import:
             f"{len(lines)} left out. The maps have {total} runs.",
             flush=True,
         )
-        if self._was_up:
+        if not self._are_ours():
             print("Its servers were up, and still are. `quorra down` stops them.", flush=True)
         if not (total or self._has_own_file):
             print(f"If {self._folder}/study.toml is wrong, use another --dir.", file=sys.stderr)
@@ -546,10 +551,10 @@ class _ImportOfKept(_Import):
     def _find(self) -> list[Finished]:
         source = Path(self._job["from"]).resolve()
         is_up = Api.of_directory(source, None).is_running()
-        if take_servers(source, is_up, self._at_exit):
+        if (are_ours := take_servers(source, is_up, self._at_exit))():
             if not is_up:
                 run_program(source, "server")
-            self._at_exit.callback(run_program, source, "down")
+            self._at_exit.callback(lambda: are_ours() and run_program(source, "down"))
         self._kept = KeptRuns(source, self._job["fields"])
         self._fields = self._kept.chosen
         if self._kept.is_weighted() and "weights" not in self._job["keys"] | self._record.keys:

@@ -21,7 +21,7 @@ void ask_python(const std::vector<std::string>& words, const study::PlaceSpec& p
                 std::vector<std::string>& notes,
                 const std::function<void(const http::Framed&)>& take) {
   const study::MeshSpec spec = place.mesh.value_or(study::MeshSpec());
-  std::vector<std::string> command = study::feed_command("gis_inputs");
+  std::vector<std::string> command = study::feed_command("gis_inputs", {"osgeo"});
   command.insert(command.end(), {study::labels_of(spec).wkt, spec.units});
   command.insert(command.end(), words.begin(), words.end());
   // The tool does not start in this folder.
