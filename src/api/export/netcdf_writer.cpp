@@ -147,8 +147,11 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
   fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
        [&](size_t i) { return contents.percentiles[i]; });
   put_runs("", "run id", "run", contents.runs.ids(), contents.parameters);
-  fill(define("run_order", NC_INT64, {"run"}, "place of each run in the order of counting"),
-       contents.manifest.size(), [&](size_t row) { return contents.runs.places()[row]; });
+  // A study of 0.5.0 may have a field of that name.
+  if (std::ranges::count(contents.study.fields, "run_order", &study::Field::name) == 0) {
+    fill(define("run_order", NC_INT64, {"run"}, "place of each run in the order of counting"),
+         contents.manifest.size(), [&](size_t row) { return contents.runs.places()[row]; });
+  }
   if (const auto& [units, near] = contents.nearest; !near.empty()) {
     std::vector<double> by_row(contents.manifest.size(), NAN);
     const std::vector<RunId>& ids = contents.runs.ids();

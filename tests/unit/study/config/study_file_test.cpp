@@ -43,6 +43,15 @@ TEST(StudyFile, DefaultsAreTheDocumentedOnes) {
   EXPECT_EQ(Text{.server = "ranks = 1"}.parse().server.replicas, 1);
 }
 
+TEST(StudyFile, ANameThatALaterReleaseReservedBindsOnlyNewStudies) {
+  const Study stored = Text{.fields = "[fields.run_order]"}.parse();
+  EXPECT_EQ(stored.fields.at(0).name, "run_order");
+  const ScratchDirectory scratch;
+  replace_file(scratch.path / "dam.toml", stored.text);
+  EXPECT_THAT([&] { read_new_study(scratch.path / "dam.toml"); },
+              IsRefusedWith("Rename the field"));
+}
+
 TEST(StudyFile, RankTimeoutIsNeverShorterThanAHealthyRanksSilence) {
   EXPECT_EQ(Text{.server = "rank_timeout = 0.3"}.parse().server.rank_timeout, 2s);
   EXPECT_EQ(Text{.server = "rank_timeout = 2.5"}.parse().server.rank_timeout, 2500ms);
