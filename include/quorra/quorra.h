@@ -20,7 +20,7 @@
 /* The release that this header belongs to. Every other part of Quorra takes its version from here.
  */
 #define QUORRA_VERSION_MAJOR 0
-#define QUORRA_VERSION_MINOR 6
+#define QUORRA_VERSION_MINOR 7
 #define QUORRA_VERSION_PATCH 0
 
 #define QUORRA_QUOTE_(text) #text
