@@ -23,3 +23,7 @@ A summary cannot be ranked again, so a study keeps the rule with which it began.
 ## The feed
 
 A file does not say on which side its arrays' dry ground is. Each gets the side that would leave it on the field's own side, and none if there is no such side. That goes only for the field's own mark. To treat masked values so too turned cells that have no value into depths of 0, so those stay missing.
+
+## What it cost
+
+The library's processor time for a total of seven operations was measured three times for each release, in turn, on a busy machine. With half of the cells dry, it took 55 to 70 ns a cell, against 55 to 72 for 0.6.0. With no mark, it took 4.4 to 5.7 ns, against 4.4 to 6.1.

@@ -231,6 +231,14 @@ QUORRA_API quorra_status quorra_check_centres(const char* dir, const char* place
 QUORRA_API quorra_status quorra_evaluate(const void* formula, size_t formula_bytes,
                                          const double* inputs, size_t count, double* results);
 
+/* For Python's `run.parameters`: those of the run that the options name. Each has its name, its
+ * type
+ * ("whole", "real" or "text") and its value as text, and a zero byte follows each of those. `*text`
+ * is valid until this thread's next call. Not collective. It waits for the study as attaching does.
+ */
+QUORRA_API quorra_status quorra_get_parameters(const quorra_options* options, const char** text,
+                                               size_t* bytes);
+
 /* Explains this thread's last failed call. Valid until its next one. */
 QUORRA_API const char* quorra_error(void);
 

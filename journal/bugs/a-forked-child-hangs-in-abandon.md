@@ -7,4 +7,4 @@ If another thread held the lock at a fork, the child could never take it. The ga
 
 **Mend.** The library now uses glibc's own `_dl_find_object`, which takes no lock, wherever there is one. Going through the gate was rejected: a signal that arrives during a fork would wait there for its own thread.
 
-**Limit.** On glibc 2.34 the lock is still taken, so the hang remains possible there.
+**Limit.** On glibc 2.34 the lock is still taken, so the hang remains possible there, for a run that the child has attached itself. A handle that it has inherited needs no unwinding.

@@ -50,6 +50,7 @@ struct AsyncTransport::Links {
   uint32_t checks_without_descriptors = 0;
   std::optional<Descriptor> for_last_words;
   std::optional<LeaderRequest<wire::Outcome>> abandon_request;
+  std::optional<LeaderRequest<wire::Parameters>> parameters_request;
   uint32_t sends = 0;
   Outbox outbox{loop, std::bind_front(&Links::take, this)};
 };
@@ -69,8 +70,9 @@ AsyncTransport::AsyncTransport(const study::StudyDirectory& directory)
 void AsyncTransport::look_for_trouble() {
   if (const Token token = handlers_token_.exchange(0))
     abandon_now({token, std::string("the solver gave it up: ") + handlers_reason_.data()});
-  if (!links_->attempt) return;
-  const std::string trouble = links_->attempt->trouble();
+  if (!links_->attempt && !links_->parameters_request) return;
+  const std::string trouble =
+      links_->attempt ? links_->attempt->trouble() : links_->parameters_request.value().trouble();
   const bool study_gone = !trouble.empty() && links_->directory.is_gone();
   const std::lock_guard lock(mutex_);
   news_.trouble = trouble;
@@ -175,6 +177,16 @@ std::vector<KeptSlab> AsyncTransport::kept_from(uint32_t sequence) {
   std::future slabs = list->get_future();
   post([list] { (*list)(); });
   return slabs.get();
+}
+
+void AsyncTransport::ask_for_parameters(RunId run) {
+  post([this, run] {
+    links_->parameters_request.emplace(links_->loop, links_->network.value(), links_->contacts,
+                                       wire::GetParameters{run},
+                                       [this](const wire::Parameters& answer) {
+                                         update_news([&](News& news) { news.parameters = answer; });
+                                       });
+  });
 }
 
 void AsyncTransport::abandon(const wire::Abandon& abandon) {

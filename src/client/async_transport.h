@@ -17,6 +17,7 @@ class AsyncTransport {
   struct News {
     std::optional<wire::Admitted> admitted;
     std::optional<wire::Outcome> outcome;
+    std::optional<wire::Parameters> parameters;
     std::optional<Directions> directions;  // until they are taken
     uint64_t dropped_bytes = 0;            // from memory
     bool spill_failed = false;
@@ -45,6 +46,8 @@ class AsyncTransport {
   // the background thread. Not for an unbuffered attempt.
   std::vector<KeptSlab> kept_from(uint32_t sequence);
 
+  // For any process. The leader's answer arrives as News::parameters.
+  void ask_for_parameters(RunId run);
   // For any MPI rank. The leader's answer arrives as News::outcome.
   void abandon(const wire::Abandon& abandon);
   // The same, but safe in a signal handler. It waits up to `timeout` for the answer.

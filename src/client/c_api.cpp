@@ -4,6 +4,7 @@
 
 #include "client/centres.h"
 #include "client/fork_gate.h"
+#include "client/parameters.h"
 #include "client/run_writer.h"
 #include "platform/os/files.h"
 #include "study/directory/names.h"
@@ -163,7 +164,8 @@ quorra_status quorra_finish(quorra_run* run) {
 }
 
 void quorra_abandon(quorra_run* run, const char* reason) {
-  if (!run) return;
+  // Before glibc 2.35, to unwind takes a lock, which a fork may have copied.
+  if (!run || run->inherited()) return;
   if (!reason) reason = "no reason was given";
   if (quorra::client::is_in_signal_handler()) return run->abandon_in_handler(reason);
   answer(run, [&] { return run->abandon(reason); });
@@ -171,7 +173,7 @@ void quorra_abandon(quorra_run* run, const char* reason) {
 
 void quorra_detach(quorra_run* run) {
   quorra_abandon(run, "it detached before it had finished");
-  if (!quorra::client::is_in_signal_handler()) Free()(run);
+  if (run && !run->inherited() && !quorra::client::is_in_signal_handler()) Free()(run);
 }
 
 static auto hold_checked(const char* dir) {
@@ -224,6 +226,21 @@ quorra_status quorra_evaluate(const void* formula, size_t formula_bytes, const d
     const quorra::client::DefaultArithmetic arithmetic;
     decoded.evaluate(arrays, 0, {results, count}, marks);
   });
+}
+
+quorra_status quorra_get_parameters(const quorra_options* options, const char** text,
+                                    size_t* bytes) {
+  const AtWork at_work(true);
+  std::optional failure = quorra::client::failure_of([&] {
+    if (!text || !bytes) throw quorra::UserError("an argument is NULL.");
+    last_message = quorra::client::fetch_parameters(quorra::client::complete_options(options));
+    *text = last_message.data(), *bytes = last_message.size();
+  });
+  last_error = "";
+  if (!failure) return QUORRA_OK;
+  last_message = "the run's parameters cannot be had: " + failure->reason;
+  last_error = last_message.c_str();
+  return failure->status;
 }
 
 const char* quorra_error(void) { return last_error; }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cfloat>
 #include <numeric>
 
 #include "client/convert.h"
@@ -63,20 +64,56 @@ study::MeshFingerprint join(std::vector<Part> parts, uint64_t cells) {
 // How far one rank's centres are from the study's.
 struct Offsets {
   std::array<double, study::Fingerprinter::kMostAxes> squares{};
+  double squares_from_previous = 0;  // from the cells whose ids are one lower
   uint64_t cells = 0;
 };
 
-void check_offsets(std::span<const Offsets> parts, const study::MeshFingerprint& studys) {
+// Of one coordinate, over the whole mesh.
+struct Spread {
+  double from_origin = 0, from_middle = 0;  // mean squares
+};
+
+Spread spread_of(std::span<const double> values) {
   const DefaultArithmetic arithmetic;
+  const auto count = static_cast<double>(values.size());
+  const double middle = std::reduce(values.begin(), values.end()) / count;
+  Spread spread;
+  for (const double value : values) spread.from_middle += std::pow(value - middle, 2) / count;
+  spread.from_origin = spread.from_middle + middle * middle;
+  return spread;
+}
+
+// A fingerprint allows for a file of six digits, which on a large mesh is several cells. Nothing
+// else would catch a footprint that is off by those, so it gets half a cell, and a float's
+// rounding. Nodes have no width, and neither has a flat mesh along its normal.
+void check_offsets(std::span<const Offsets> parts, const study::MeshFingerprint& studys,
+                   std::span<const Spread> spreads) {
+  const DefaultArithmetic arithmetic;
+  Spread whole;
+  for (const Spread& one : spreads)
+    whole.from_origin += one.from_origin, whole.from_middle += one.from_middle;
+  const double round_off = study::round_off_of_mesh(whole.from_origin, whole.from_middle);
+  double cells = 0, from_own = 0, from_previous = 0;
+  for (const Offsets& part : parts)
+    cells += double(part.cells), from_previous += part.squares_from_previous;
   bool match = true;
-  double squared_distance = 0;
   for (size_t axis = 0; axis < studys.axes.size(); ++axis) {
-    double squares = 0, cells = 0;
-    for (const Offsets& part : parts) squares += part.squares[axis], cells += double(part.cells);
-    match = match && std::sqrt(squares / cells) <= studys.axes[axis].tolerance;
-    squared_distance += squares / cells;
+    double squares = 0;
+    for (const Offsets& part : parts) squares += part.squares[axis];
+    const double tolerance = studys.axes[axis].tolerance, half_a_cell = tolerance - round_off;
+    const double allowed = half_a_cell > 1e-4 * round_off
+                               ? half_a_cell + FLT_EPSILON * std::sqrt(spreads[axis].from_origin)
+                               : tolerance;
+    match = match && std::sqrt(squares / cells) <= allowed;
+    from_own += squares;
   }
-  if (!match) refuse_as_misplaced(std::sqrt(squared_distance));
+  // That shows ids from 1 among nodes too, and where the cells are smaller than most.
+  if (4 * from_previous < from_own) {
+    throw UserError(
+        "its mesh is not the study's: each of its centres is that of the id before. Count the ids "
+        "from 0, and not from 1");
+  }
+  if (!match) refuse_as_misplaced(std::sqrt(from_own / cells));
 }
 
 }  // namespace
@@ -111,6 +148,7 @@ std::optional<study::MeshFingerprint> check_footprint_against_study(
     const std::optional<study::MeshFingerprint>& mesh, uint32_t place,
     const std::function<const study::StudyDirectory&()>& directory) {
   std::optional<study::MeshFingerprint> studys;
+  uint64_t all_axes = 0;  // of the study's mesh
   group.agree(failure_of([&] {
     if (!mesh) return;
     studys = directory().mesh_fingerprints()[place];
@@ -119,6 +157,7 @@ std::optional<study::MeshFingerprint> check_footprint_against_study(
           "it gave the centres of a footprint, and the study has no mesh to check them against. "
           "Give the study its mesh, or leave the centres out");
     }
+    all_axes = studys->axes.size();
     studys->axes.resize(std::min(studys->axes.size(), mesh->axes.size()));
   }));
   uint64_t axes = studys ? studys->axes.size() : 0;
@@ -127,20 +166,35 @@ std::optional<study::MeshFingerprint> check_footprint_against_study(
 
   Offsets own;
   own.cells = std::ranges::count_if(cell_ids, [](int64_t id) { return id >= 0; });
+  std::vector<int64_t> previous_ids(cell_ids.begin(), cell_ids.end());
+  for (int64_t& id : previous_ids) id -= id > 0;
+  std::vector<Spread> spreads;
+  const auto read_axis = [&](size_t axis) {
+    study::CellMeasure whole = study::read_measure(directory(), place, study::kCellMeasures[axis]);
+    spreads.push_back(spread_of(whole.values));
+    return whole;
+  };
   for (size_t axis = 0; axis < axes; ++axis) {
     study::CellMeasure whole;
     group.agree(failure_of([&] {
-      if (studys) whole = study::read_measure(directory(), place, study::kCellMeasures[axis]);
+      if (studys) whole = read_axis(axis);
     }));
     const std::vector<double> expected = own_share(group, whole, cell_ids);
+    const std::vector<double> previous = own_share(group, whole, previous_ids);
     const DefaultArithmetic arithmetic;
     for (size_t i = 0; i < cell_ids.size(); ++i) {
-      if (cell_ids[i] >= 0)
-        own.squares[axis] += std::pow(options.centres[i * options.axes + axis] - expected[i], 2);
+      if (cell_ids[i] < 0) continue;
+      const double given = options.centres[i * options.axes + axis];
+      own.squares[axis] += std::pow(given - expected[i], 2);
+      own.squares_from_previous += std::pow(given - previous[i], 2);
     }
   }
   const std::vector<Offsets> parts = group.gather(own);
-  group.agree(failure_of([&] { studys ? check_offsets(parts, *studys) : void(); }));
+  group.agree(failure_of([&] {
+    if (!studys) return;
+    for (size_t axis = axes; axis < all_axes; ++axis) read_axis(axis);
+    check_offsets(parts, *studys, spreads);
+  }));
   return studys;
 }
 

@@ -5,14 +5,24 @@
 
 #include <atomic>
 #include <climits>
+#include <csignal>
 #include <thread>
 
 namespace quorra::client {
 namespace {
 
 std::atomic<int> workers = 0, forks = 0;
-// Set before `workers` rises and cleared after it falls, since a signal handler may fork between.
 thread_local std::atomic<bool> works = false;
+thread_local sigset_t solvers_mask;
+
+// All but those of a fault, which cannot wait.
+sigset_t signals_that_may_wait() {
+  sigset_t signals;
+  sigfillset(&signals);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGABRT})
+    sigdelset(&signals, fault);
+  return signals;
+}
 
 // OpenSSL takes a lock as each thread ends. This key is older than its own, so it goes first.
 const pthread_key_t kAtThreadsEnd = [] {
@@ -31,6 +41,8 @@ void nap() { std::this_thread::sleep_for(std::chrono::microseconds(200)); }
 bool AtWork::become(bool is_at_work) {
   if (works == is_at_work) return is_at_work;
   if (is_at_work) {
+    const sigset_t signals = signals_that_may_wait();
+    pthread_sigmask(SIG_BLOCK, &signals, &solvers_mask);
     [[maybe_unused]] thread_local const int once = pthread_setspecific(kAtThreadsEnd, &workers);
     works.store(true, std::memory_order_release);
     for (++workers; forks > 0; ++workers) {
@@ -40,6 +52,7 @@ bool AtWork::become(bool is_at_work) {
   } else {
     --workers;
     works.store(false, std::memory_order_release);
+    pthread_sigmask(SIG_SETMASK, &solvers_mask, nullptr);
   }
   return !is_at_work;
 }

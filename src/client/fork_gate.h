@@ -1,5 +1,6 @@
 // A fork copies the locks that other threads hold, such as OpenSSL's, and its child can never take
-// them. So a fork waits until no other thread is at work in the library.
+// them. So a fork waits until no other thread is at work in the library. A signal handler that
+// forked would need the locks of the call that it has interrupted, so signals wait too.
 #pragma once
 
 namespace quorra::client {

@@ -83,11 +83,17 @@ void RunWriter::keep_to_trace(Send send, study::CellValues values) {
   }));
 }
 
+void RunWriter::agree_that_it_begins_as_before(Send send) {
+  if (step_order_->sends_of(send.source) >= kTimesNoted) return;
+  group_.agree(failure_of([&] {
+    if (first() && !restart_dir().empty()) check_begins_as_before(send);
+  }));
+}
+
 // The second time matters too, since a solver may send its initial state and then load a
 // checkpoint.
 void RunWriter::check_begins_as_before(Send send) {
   const uint64_t index = step_order_->sends_of(send.source);
-  if (index >= kTimesNoted || restart_dir().empty()) return;
   auto noted = first_times_in(restart_dir(), layout().sources.size());
   std::vector<double>& earlier = noted[send.source];
   const double time = send.when.time.value();

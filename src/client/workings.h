@@ -42,8 +42,10 @@ class Workings {
   // The solver has said that the run is over. Afterwards, every slab has been kept.
   // Returns false if every step was sent as a step, so that the run is surely whole.
   bool finish(const StepOrder& order);
-  // As they were when the run first needed them.
-  const TimesOfSources& times();
+  // Collective. Reads the fields' times, unless the run has them already.
+  void agree_on_times();
+  // Only after that, or after a finish() that returned true.
+  const TimesOfSources& times() const;
 
   // Whether this source's sends need not be copied just to end with the value outside a footprint.
   bool adds_outside(uint32_t source) const;

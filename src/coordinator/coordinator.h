@@ -46,6 +46,9 @@ struct CoordinatorConfig {
   uint32_t earlier_timelines = 0;  // how many times the study has been restored
   // If set, it says what room this host lacks, if any. That may be why etcd does not answer.
   std::function<std::string()> missing_room;
+  // If set, it gives the work that answers a solver's GetParameters, which is done off the loop.
+  std::function<std::function<wire::Parameters()>(const protocol::LedgerState& published, RunId)>
+      find_parameters;
   std::function<void(Health&)> amend_health;  // if set, a leader's is passed through it
 };
 

@@ -40,6 +40,7 @@ class Leader {
   bool founded() const { return !context_.appended().loads().empty(); }
   bool may_publish(uint64_t index);
   void resign(const std::string& why, Duration pause = {});
+  void give_parameters(protocol::ChannelId channel_id, RunId run);
   void tick();
   bool is_calm() const;
   Duration until_next_tick() const;
@@ -93,6 +94,7 @@ class Leader {
   std::vector<RankName> unreadable_;  // those of the last note_unreadable() that were up
   Deferred step_;
   Deferred tick_{context_.loop, [this] { tick(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace quorra::coordinator

@@ -7,6 +7,7 @@
 
 #include "launcher/files/run_logs.h"
 #include "launcher/schedulers.h"
+#include "study/config/weight_keys.h"
 #include "study/directory/cell_measure.h"
 #include "study/directory/replay.h"
 
@@ -30,7 +31,7 @@ study::StudyDirectory make_stand_in(const study::StudyDirectory& original,
   study::MeshFingerprints meshes = original.mesh_fingerprints();
   for (uint32_t place = 0; place < meshes.size(); ++place) {
     if (!meshes[place]) continue;
-    for (const std::string& name : study::measures_used(original.layout(), place))
+    for (const std::string& name : study::measures_needed(original.layout(), place, meshes[place]))
       store_measure(stand_in, *meshes[place], name, read_measure(original, place, name));
     const std::optional<study::MeshSpec>& mesh = study.places[place].mesh;
     if (!mesh || !is_within(mesh->file, original.path())) continue;
@@ -115,6 +116,10 @@ Replayed replay(const study::StudyDirectory& original, const study::Study& study
   const Allocation allocation = is_packed ? present_allocation() : Allocation();
   fs::create_directories(into);
   const auto stand_in = make_stand_in(original, study, fs::canonical(into) / kReplayFolder);
+  const study::ParameterTable parameters =
+      study::draw_parameters(study.design, original.layout().estimator.planned_runs, run + 1);
+  replace_file(study::parameters_of_replay(stand_in.path()),
+               study::parameters_for_solver(study, parameters, run));
   study::Study alone = study;
   alone.runs.concurrency = 1;
   WorkDirs work_dirs(alone, stand_in.path(), stand_in.credentials(),

@@ -70,14 +70,18 @@ void Fingerprinter::add(const Fingerprinter& part) {
 
 // What a file of six digits can lose. Far from the origin, as in map coordinates, that could be the
 // whole mesh. So it is at most a thousandth of the mesh's size, unless a float32 would lose more.
+double round_off_of_mesh(double from_origin, double from_middle) {
+  return std::max(std::min(1e-5 * std::sqrt(from_origin), 1e-3 * std::sqrt(from_middle)),
+                  std::numeric_limits<float>::epsilon() * std::sqrt(from_origin));
+}
+
 double Fingerprinter::round_off() const {
   double from_origin = 0, from_middle = 0;  // mean squares
   for (const Totals& totals : totals_) {
     from_origin += totals.squares / cells_;
     from_middle += std::max(0.0, totals.squares / cells_ - std::pow(totals.sum / cells_, 2));
   }
-  return std::max(std::min(1e-5 * std::sqrt(from_origin), 1e-3 * std::sqrt(from_middle)),
-                  std::numeric_limits<float>::epsilon() * std::sqrt(from_origin));
+  return round_off_of_mesh(from_origin, from_middle);
 }
 
 MeshFingerprint Fingerprinter::finish(size_t axes) const {

@@ -41,6 +41,10 @@ std::optional<double> mesh_mismatch(const MeshFingerprint& one, const MeshFinger
 constexpr std::string_view kOrderOf = "order of ";
 MeshFingerprint fingerprint_of_order(std::string_view words);
 
+// The part of each axis's tolerance that is for the digits of a file. The arguments are the cells'
+// mean squared distances from the origin and from their middle.
+double round_off_of_mesh(double from_origin, double from_middle);
+
 // Makes a fingerprint from cells that come in any order, and in any number of parts. It may be
 // copied as bytes.
 class Fingerprinter {

@@ -215,6 +215,24 @@ def test_the_centres_of_a_footprint_are_checked(make_cluster: MakeCluster) -> No
         quorra.attach([1], dir=make_cluster(SMALL).up().dir, run=0, centres=[[1, 2]])
 
 
+def test_on_a_large_grid_in_map_coordinates_they_may_be_off_by_only_half_a_cell(
+    make_cluster: MakeCluster,
+) -> None:
+    origin, side = np.array([500_000, 5_200_000]), 2000
+    mesh = {"shape": [side, side], "origin": origin.tolist(), "spacing": [2, 2]}
+    study = {"cells": side**2, "steps": 1, "mesh": mesh, "fields": {"depth": {"outside": 0}}}
+    study |= {"estimator": "compact", "runs": {"count": 4}, "server": {"ranks": 1, "replicas": 1}}
+    cluster = make_cluster(study).up()
+    rows, columns = np.mgrid[900:904, 700:704].reshape(2, -1)
+    ids, corners = rows * side + columns, origin + 2 * np.stack([columns, rows], axis=-1)
+    for run, (shift, words) in enumerate(
+        [(1, "not from 1"), (side, "lie about"), (-1, "lie about")]
+    ):
+        with pytest.raises(quorra.BadInput, match=words):
+            quorra.attach(ids + shift, dir=cluster.dir, run=run, centres=corners + 1)
+    quorra.attach(ids, dir=cluster.dir, run=3, centres=corners.astype("f4")).abandon("it fits")
+
+
 @pytest.mark.parametrize(
     "keys, words",
     [

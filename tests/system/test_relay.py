@@ -136,3 +136,22 @@ def test_a_host_that_joins_has_the_studys_fixed_ports(make_cluster: MakeCluster)
     cluster.quorra("server", "--host", f"{network}2")
     joined = [node["address"] for node in cluster.nodes() if node["host"] == f"{network}2"]
     assert joined and all(9000 <= int(each.rpartition(":")[2]) < 9010 for each in joined)
+
+
+def test_a_run_gets_its_parameters_through_a_relay_and_from_a_copy(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    host, copy = f"{private_network()}1", tmp_path / "copy"
+    server = {"host": host, "relay_address": f"{host}:{PORT}"}
+    study = {"server": server, "design": {"table": "cases.csv"}, "runs": {"count": 2}}
+    cluster = make_cluster(STUDY | study)
+    (cluster.home / "cases.csv").write_text("inflow,gates,name\n1.5,2,007\n2,3,Bø\n")
+    cluster.up()
+    copy.mkdir(mode=0o700)
+    for name in "secret", "identity", "definition":
+        shutil.copy(cluster.dir / name, copy)
+    shutil.copytree(cluster.dir / "coordinators", copy / "coordinators")
+    with quorra.attach(np.arange(CELLS), dir=copy, run=1, patience=30) as run:
+        assert repr(run.parameters) == repr({"inflow": 2.0, "gates": 3, "name": "Bø"})
+        for step in range(STEPS):
+            send(run, step)

@@ -217,3 +217,22 @@ def test_a_replay_keeps_its_own_copies_of_what_it_was_given_and_nothing_else(
         assert not any(text.encode() in file.read_bytes() for file in files_in(into))
     (into / "bed.txt").write_text("3")
     assert (cluster.home / "bed.txt").read_text() == "2"
+
+
+def test_a_replay_may_ask_for_its_parameters_and_give_its_footprints_centres(
+    make_cluster: MakeCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    script = """
+import quorra
+with quorra.attach([3], centres=[[3.5, 0.5]]) as run:
+    for step in range(4):
+        run.send("depth", step, [run.parameters["inflow"]])
+print(run.parameters)
+"""
+    cluster = small_study(make_cluster, script, sys.executable, "solver.py")
+    cluster.revise({"mesh": {"shape": [1000, 1]}, "fields": {"depth": {"outside": 0}}})
+    cluster.run()
+    into = tmp_path_factory.mktemp("replays") / "again"
+    cluster.quorra("replay", 1, "--into", into)
+    inflow = quorra.open(cluster.dir).parameter_inflow.sel(run=1).item()
+    assert str({"inflow": inflow}) in (into / "solver.log").read_text()

@@ -77,6 +77,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "send_at_f64": _SEND_AT,
     "step_times": (c_int, [c_void_p, c_char_p, c_void_p, POINTER(c_size_t)]),
     "evaluate": (c_int, [c_char_p, c_size_t, c_void_p, c_size_t, c_void_p]),
+    "get_parameters": (c_int, [POINTER(Options), POINTER(c_void_p), POINTER(c_size_t)]),
     "refuse_send": (c_int, [c_void_p, c_char_p]),
     "save": (c_int, [c_void_p, c_int64, c_char_p]),
     "resume": (c_int, [c_void_p, c_int64, c_char_p, POINTER(c_int64)]),

@@ -7,7 +7,6 @@ import operator
 import os
 import sys
 import weakref
-from pathlib import Path
 from types import ModuleType, TracebackType
 from typing import Any, Callable
 
@@ -122,8 +121,9 @@ class Run:
         names = (library.quorra_field_name(handle, index) for index in itertools.count())
         self.fields: list[str] = [name.decode() for name in itertools.takewhile(bool, names)]
         self.epoch: int | None = None
-        self._dir = Path(os.fsdecode(library.quorra_directory(handle)))
-        self._patience: float = library.quorra_patience(handle)
+        self._options = options  # for `parameters`, even if the environment has changed by then
+        options.dir, options.run = library.quorra_directory(handle), self.id
+        options.patience_s = library.quorra_patience(handle)
         self._sends_call_back = bool(library.quorra_sends_may_wait(handle)) or (
             comm is not None and comm.Get_size() > 1
         )
@@ -196,16 +196,13 @@ class Run:
     @functools.cached_property
     def parameters(self) -> dict[str, Any]:
         """The run's parameters, by name. The first use asks the study, and is not collective."""
-        from quorra._api import Api
-
-        api = Api.of_directory(self._dir, self._patience)
-        run, study = api.json(f"/v1/runs/{self.id}"), api.json("/v1/study")
-        weights = run.get("only_weights", ())  # which may change, so no result may depend on them
-        types = dict(zip(study["parameters"], study["parameter_types"]))
+        text, size = ctypes.c_void_p(), ctypes.c_size_t()
+        fetch = self._library.quorra_get_parameters
+        self._raise_for(self._relay.call(fetch, self._options, text, size, calls_back=True))
+        words = ctypes.string_at(text, size.value).decode().split("\0")
         return {
-            name: _PARAMETER_TYPES[types[name]](value) if isinstance(value, str) else value
-            for name, value in run["parameters"].items()
-            if name not in weights
+            name: _PARAMETER_TYPES[kind](value)
+            for name, kind, value in zip(words[::3], words[1::3], words[2::3])
         }
 
     def send(
@@ -375,6 +372,9 @@ class Run:
             reason, self._deferred_reason = self._deferred_reason, None
             if reason is not None:
                 self.abandon(reason)
+        self._raise_for(status)
+
+    def _raise_for(self, status: int) -> None:
         if status != 0:
             message = self._library.quorra_error().decode(errors="replace")
             raise _native.ERRORS.get(status, QuorraError)(message)

@@ -203,7 +203,7 @@ class QueryService::Router {
   Router(const study::StudyDirectory& directory, const study::Study& study,
          const std::string& bind_address, const std::string& host)
       : credentials_(directory.credentials()),
-        study_info_(study, directory.layout(), directory),
+        shared_info_(std::make_shared<StudyInfo>(study, directory.layout(), directory)),
         server_(server_config(directory, bind_address, host)),
         viewer_token_(viewer_token(credentials_.secret)),
         instance_(new_instance(url())),
@@ -213,6 +213,8 @@ class QueryService::Router {
   ~Router() { server_.stop(); }
 
   const std::string& url() const { return server_.url(); }
+
+  std::shared_ptr<const StudyInfo> study_info() const { return shared_info_; }
 
   void serve(Loop& loop, coordinator::Coordinator& coordinator) {
     context_.emplace(study_info_, credentials_, loop, coordinator,
@@ -296,7 +298,8 @@ class QueryService::Router {
   }
 
   const Credentials credentials_;
-  const StudyInfo study_info_;
+  const std::shared_ptr<const StudyInfo> shared_info_;
+  const StudyInfo& study_info_ = *shared_info_;
   http::Server server_;
   const std::string viewer_token_;
   const std::string instance_;
@@ -311,6 +314,19 @@ QueryService::QueryService(const study::StudyDirectory& directory, const study::
 QueryService::~QueryService() = default;
 
 const std::string& QueryService::url() const { return router_->url(); }
+
+std::function<wire::Parameters()> QueryService::find_parameters(
+    const protocol::LedgerState& published, RunId run) const {
+  router_->study_info()->follow(published);
+  return [info = router_->study_info(), count = published.settings().run_count, run] {
+    try {
+      if (run >= count) throw UserError(fmt::format("the study has only {} runs.", count));
+      return wire::Parameters{info->parameters_for_solver(run, count)};
+    } catch (const std::exception& error) {
+      return wire::Parameters{.problem = error.what()};
+    }
+  };
+}
 
 void QueryService::serve(Loop& loop, coordinator::Coordinator& coordinator) {
   router_->serve(loop, coordinator);

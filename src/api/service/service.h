@@ -24,6 +24,9 @@ class QueryService {
   const std::string& url() const;
   // Starts answering. `loop` is the coordinator's.
   void serve(Loop& loop, coordinator::Coordinator& coordinator);
+  // For CoordinatorConfig::find_parameters. The work may outlive this object.
+  std::function<wire::Parameters()> find_parameters(const protocol::LedgerState& published,
+                                                    RunId run) const;
 
  private:
   class Router;

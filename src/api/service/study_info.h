@@ -49,6 +49,8 @@ class StudyInfo {
   // Has at least `runs` rows, of the ledger that was last followed. If that has no definition yet,
   // they are the directory's, and it throws UserError unless those are the ledger's rows.
   std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs) const;
+  // One of those rows, as study::parameters_for_solver() gives it.
+  std::string parameters_for_solver(RunId run, uint32_t runs) const;
   // The members `definition` and `table`, by which an answer names where those came from.
   Json name_definition(uint32_t runs) const;
   // The body of /v1/mesh, for the place of this name, or else the study's own.

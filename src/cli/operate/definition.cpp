@@ -72,22 +72,11 @@ void drain_added_ranks(cluster::Roster& roster, const study::Proposal& refused) 
   }
 }
 
-// A footprint has no fingerprint to compare with the mesh's, so its centres are checked one by one.
-std::vector<std::string> measures_needed(const study::Layout& layout, uint32_t place,
-                                         const std::optional<study::MeshFingerprint>& mesh) {
-  std::vector<std::string> names = study::measures_used(layout, place);
-  if (!mesh || !study::takes_footprints(layout, place)) return names;
-  for (const std::string_view name : std::span(study::kCellMeasures).first(mesh->axes.size())) {
-    if (!std::ranges::count(names, name)) names.emplace_back(name);
-  }
-  return names;
-}
-
 }  // namespace
 
 void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
                    const std::optional<study::MeshFingerprint>& mesh) try {
-  for (const std::string& name : measures_needed(directory.layout(), index, mesh)) {
+  for (const std::string& name : study::measures_needed(directory.layout(), index, mesh)) {
     place.mesh = directory.recorded_mesh(place.mesh.value(), mesh);
     const study::CellMeasure measure = study::measure_cells(place, name);
     study::store_measure(directory, mesh.value(), name, measure);
@@ -99,7 +88,7 @@ void take_measures(const study::StudyDirectory& directory, study::PlaceSpec plac
 void store_with_measures(const study::StudyDirectory& directory, const study::Cache& cache) {
   const study::MeshFingerprints& meshes = cache.definition.meshes;
   for (uint32_t place = 0; place < meshes.size(); ++place) {
-    if (!meshes[place] || measures_needed(directory.layout(), place, meshes[place]).empty())
+    if (!meshes[place] || study::measures_needed(directory.layout(), place, meshes[place]).empty())
       continue;
     take_measures(directory, study::study_of(cache.definition, directory).places.at(place), place,
                   meshes[place]);

@@ -18,6 +18,8 @@ class LeaderRequest {
                  }},
                 protocol::LeaderLink::Caller::kRequest) {}
 
+  const std::string& trouble() const { return leader_.trouble(); }
+
  private:
   protocol::LeaderLink leader_;
 };

@@ -500,6 +500,17 @@ std::vector<std::string> columns_of_weights_alone(const Study& study) {
   return names;
 }
 
+std::string parameters_for_solver(const Study& study, const ParameterTable& parameters, RunId run) {
+  const std::vector<std::string> weights = columns_of_weights_alone(study);
+  std::string text;
+  for (size_t column = 0; column < parameters.names.size(); ++column) {
+    if (std::ranges::count(weights, parameters.names[column]) > 0) continue;
+    text += fmt::format("{1}{0}{2}{0}{3}{0}", '\0', parameters.names[column],
+                        name_of(parameters.type_of(column)), parameters.rows[run][column]);
+  }
+  return text;
+}
+
 Design design_without_weights(const Study& study) {
   Design design = study.design;
   for (const std::string& name : columns_of_weights_alone(study)) drop_column(design.given, name);

@@ -30,4 +30,8 @@ std::pair<Design, Design> designs_without_weights(const Study& before, const Stu
 // Whether an edit changes nothing but the weights, return periods, withdrawals and runs.count.
 bool changes_only_weights(const Study& before, const Study& after);
 
+// A run's row of its `parameters`, but for the columns of weights alone, which may change. Each has
+// its name, the name of its type, and its text, and a zero byte follows each of those.
+std::string parameters_for_solver(const Study& study, const ParameterTable& parameters, RunId run);
+
 }  // namespace quorra::study

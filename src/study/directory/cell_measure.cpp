@@ -5,6 +5,7 @@
 #include "platform/os/files.h"
 #include "study/directory/checksummed.h"
 #include "study/directory/spare.h"
+#include "study/footprint.h"
 
 namespace quorra::study {
 namespace {
@@ -31,6 +32,16 @@ std::vector<std::string> measures_used(const Layout& layout, uint32_t place) {
     }
   }
   return used;
+}
+
+std::vector<std::string> measures_needed(const Layout& layout, uint32_t place,
+                                         const std::optional<MeshFingerprint>& mesh) {
+  std::vector<std::string> names = measures_used(layout, place);
+  if (!mesh || !takes_footprints(layout, place)) return names;
+  for (const std::string_view name : std::span(kCellMeasures).first(mesh->axes.size())) {
+    if (!std::ranges::count(names, name)) names.emplace_back(name);
+  }
+  return names;
 }
 
 void store_measure(const StudyDirectory& directory, const MeshFingerprint& mesh,

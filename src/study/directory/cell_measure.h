@@ -22,6 +22,9 @@ struct CellMeasure {
 
 // Those that the formulas on a place use. A field of the same name hides one.
 std::vector<std::string> measures_used(const Layout& layout, uint32_t place);
+// Those, and the ones by which a footprint's centres are checked, cell by cell.
+std::vector<std::string> measures_needed(const Layout& layout, uint32_t place,
+                                         const std::optional<MeshFingerprint>& mesh);
 
 // `mesh` is the fingerprint of the mesh that was measured. Both throw UserError.
 void store_measure(const StudyDirectory& directory, const MeshFingerprint& mesh,
