@@ -140,24 +140,6 @@ def test_a_place_that_is_examined_without_a_trace_must_be_spelt(
     assert sent(cluster) == [found]
 
 
-WRITES_FAR_AWAY = """
-send(run)
-pathlib.Path(*[os.pardir] * 3, "GAUGES".lower(), "peak").write_text("1")
-"""
-
-
-@pytest.mark.parametrize("links", [[], ["../../../gauges"]])
-def test_a_far_folder_among_hundreds_takes_results_after_finish_only_if_it_is_listed(
-    far_down: MakeCluster, tmp_path: Path, links: list[str]
-) -> None:
-    cluster = study_of(far_down, WRITES_FAR_AWAY, count=1, links=links)
-    for name in ["gauges", *(f"other-{number}" for number in range(300))]:
-        (tmp_path / "top" / name).mkdir()
-    cluster.run(check=False)
-    assert sent(cluster) == [0]
-    assert (tmp_path / "top/gauges/peak").exists() == bool(links)
-
-
 @pytest.mark.parametrize("name, found", [("RAIN", 0), ("../RAIN", 1)])
 def test_a_computed_second_name_gives_tar_a_link(
     make_cluster: MakeCluster, name: str, found: int

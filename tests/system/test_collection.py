@@ -1,6 +1,7 @@
 """A counted run's results reach the user's folder whole, or the study says so and fails."""
 
 import os
+from pathlib import Path
 
 
 import pytest
@@ -93,3 +94,23 @@ time.sleep(0.5)"""
     assert "Run 1 counted, but its command left processes behind" in said
     assert collected(cluster) == ["whole"]
     assert (cluster.dir / "runs/1/1/case/1.csv").read_text() == "wh"
+
+
+WRITES_FAR_AWAY = """send(run)
+with contextlib.suppress(OSError):
+    pathlib.Path(*[os.pardir] * 3, "GAUGES".lower(), str(run)).write_text("1")
+"""
+
+
+@pytest.mark.parametrize("links", [[], ["../../../gauges"]])
+def test_a_late_write_in_a_far_folder_among_hundreds_arrives_or_is_reported(
+    tmp_path: Path, links: list[str]
+) -> None:
+    lines, home = "import contextlib\n" + WRITES_FAR_AWAY, tmp_path / "top/a/b/project"
+    with study_of(lambda study: Cluster(home, study), lines, count=1, links=links) as cluster:
+        for name in ["gauges", *(f"other-{number}" for number in range(300))]:
+            (tmp_path / "top" / name).mkdir()
+        said = " ".join(cluster.run().stdout.split())
+    is_reported = f"Run 0 counted, but something in {tmp_path / 'top'} was then used" in said
+    assert (tmp_path / "top/gauges/0").exists() != is_reported
+    assert not (links and is_reported)

@@ -57,9 +57,9 @@ uint64_t RoomForCopies::for_the_unwanted() {
   return unwanted_bytes_;
 }
 
-// Half of the disk is left for the servers, for results, and for runs that overlap.
-void RoomForCopies::check(const std::vector<std::string>& originals) {
-  uint64_t bytes = 0;
+// Half of the disk is left for the servers, and for results.
+void RoomForCopies::check(const std::vector<std::string>& originals, uint64_t other_bytes) {
+  uint64_t bytes = other_bytes;
   std::pair<uint64_t, std::string> largest;
   for (const std::string& original : originals) {
     struct stat status {};
@@ -76,8 +76,11 @@ void RoomForCopies::check(const std::vector<std::string>& originals) {
         "more than half of the {} MB that are free in {}.\n  If the runs only read such a file or "
         "folder, list it as {{home}}/PATH in runs.links, and they share it. Or else lower "
         "runs.concurrency, or use a --dir on a larger disk",
-        bytes / 1'000'000, largest.second, at_once_, room / 1'000'000, runs_.string()));
+        bytes / 1'000'000,
+        largest.first > other_bytes ? largest.second : "its templates and small files", at_once_,
+        room / 1'000'000, runs_.string()));
   }
+  most_trees_ = room / 2 / bytes;
   approved_bytes_ = bytes + bytes / 8;
 }
 

@@ -22,8 +22,11 @@ class RoomForCopies {
   RoomForCopies(std::filesystem::path runs, size_t at_once)
       : runs_(std::move(runs)), at_once_(at_once) {}
 
-  // Throws UserError if the disk has no room for so many copies of these files.
-  void check(const std::vector<std::string>& originals);
+  // Throws UserError if the disk has no room for so many copies of these files, and of some
+  // other bytes.
+  void check(const std::vector<std::string>& originals, uint64_t other_bytes);
+  // How many attempts may have their copies at once, with those that are finishing.
+  size_t most_trees() const { return most_trees_; }
   // Whether any attempt's copies have been large enough to be checked.
   bool is_scarce() const { return approved_bytes_ > kAlwaysAffordable; }
   // How many bytes all the attempts together may spend on files that no run is known to use.
@@ -35,6 +38,7 @@ class RoomForCopies {
   const std::filesystem::path runs_;
   const size_t at_once_;
   std::atomic<uint64_t> approved_bytes_ = kAlwaysAffordable;
+  std::atomic<size_t> most_trees_ = SIZE_MAX;
   std::atomic<uint64_t> unwanted_bytes_ = 0;  // judged once, so that trees keep their shape
 };
 

@@ -28,6 +28,8 @@ constexpr uint64_t kAlwaysCopiedBytes = 64 << 10;
 // Of files that may be any other work of the user's: for one attempt. Others share a room.
 constexpr uint64_t kLargestUnwanted = 1 << 20, kUnwantedBytes = 8 << 20;
 
+uint64_t in_whole_blocks(uint64_t size) { return (size + 4095) / 4096 * 4096; }
+
 // A spot is where something is in the tree, as an absolute path, with every folder's true name.
 class Maker {
  public:
@@ -37,7 +39,7 @@ class Maker {
             TreeStock& stock) {
     large_room_ = room.for_the_unwanted() / std::max<size_t>(1, site_.at_once);
     lay_out();
-    room.check(wanted_);
+    room.check(wanted_, small_bytes_);
     Shape shape;
     for (const auto& [spot, piece] : pieces_) shape.push_back(piece);
     // Runs that have sent their last step, or are being collected, hold trees too.
@@ -139,6 +141,11 @@ class Maker {
     if (node.fate == Fate::kFolder) return place_folder(path, spot, node);
     if (node.fate == Fate::kTemplate || node.fate == Fate::kPipe) {
       own_files_.emplace_back(spot, &node);
+      if (const Templates::File* const file = node.filled_from; file && file->has_bytes()) {
+        small_bytes_ += in_whole_blocks(
+            file->bytes ? file->bytes->size()
+                        : study::FileState::of(file->real).value_or(study::FileState()).size);
+      }
       const bool is_pipe = node.fate == Fate::kPipe;
       return record(spot, "", is_pipe ? Placed::Kind::kPipe : Placed::Kind::kTemplate);
     }
@@ -251,11 +258,12 @@ class Maker {
     } else if (size > kAlwaysCopiedBytes && node.need != Need::kForThisRun) {
       wanted_.push_back(path);
     }
+    if (size <= kAlwaysCopiedBytes) small_bytes_ += in_whole_blocks(size);
     record(spot, path, Placed::Kind::kFile);
     copies_.emplace_back(tree_.placed.size() - 1, spot);
     if (path == site_.table) return;
     add({spot, Type::kCopy, path, node.mode, node.state, false, is_private(node),
-         node.need == Need::kForThisRun});
+         node.need == Need::kForThisRun, node.inode});
   }
 
   // Python lists the folders of its modules, so these and those above have a canary instead.
@@ -322,6 +330,7 @@ class Maker {
   const std::string bait_ = fs::path("/") / study::kCanary;
   uint64_t small_room_ = kUnwantedBytes;
   uint64_t large_room_ = 0;
+  uint64_t small_bytes_ = 0;  // of all else than `wanted_` that is surely copied
   Tree tree_;
   std::map<std::string, Piece> pieces_;  // by their spots, with short names
   std::vector<std::string> wanted_;

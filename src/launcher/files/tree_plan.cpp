@@ -63,6 +63,7 @@ struct TreePlan::Entry {
   mode_t mode;
   uid_t owner;
   study::FileState state;
+  uint64_t inode;
 };
 
 struct TreePlan::Way {
@@ -89,10 +90,12 @@ TreePlan::TreePlan(fs::path home, const fs::path& study_dir, ResultLists& result
 std::optional<TreePlan::Entry> TreePlan::examine(const fs::path& path) {
   struct stat status {};
   if (look([&] { return ::lstat(reach_name(path).c_str(), &status) == 0; })) {
-    return Entry{status.st_mode,
-                 status.st_uid,
-                 {static_cast<uint64_t>(status.st_size),
-                  status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec}};
+    return Entry{
+        status.st_mode,
+        status.st_uid,
+        {static_cast<uint64_t>(status.st_size),
+         status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec},
+        status.st_nlink > 1 ? checksum(bytes_of(std::to_string(status.st_dev)), status.st_ino) : 0};
   }
   if (!is_no_path(errno)) throw FileError("examine", path, errno);
   return std::nullopt;
@@ -319,7 +322,7 @@ void TreePlan::give(const fs::path& path, const Entry& entry, Need need, bool is
     const Fate fate = S_ISDIR(entry.mode)    ? Fate::kFolder
                       : S_ISFIFO(entry.mode) ? Fate::kPipe
                                              : Fate::kFile;
-    node = {.fate = fate, .mode = entry.mode, .state = entry.state};
+    node = {.fate = fate, .mode = entry.mode, .state = entry.state, .inode = entry.inode};
   }
   if (node.fate == Fate::kFolder) return fill(path, Depth::kWhole, need, is_declared);
   node.need = std::max(node.need, need);

@@ -69,7 +69,8 @@ class TreePlan {
     bool is_second_name = false;  // a link that put_under_name() has made
     mode_t mode = 0755;
     study::FileState state;
-    std::string text;  // a link's target, or what a dead end stands for
+    uint64_t inode = 0;  // the same for all the names of a file that has several
+    std::string text;    // a link's target, or what a dead end stands for
     const Templates::File* filled_from = nullptr;
 
     // The dead ends of a series have the same text, and are names of one link.

@@ -13,6 +13,7 @@
 #include <ranges>
 
 #include "launcher/files/large_inputs.h"
+#include "launcher/files/safe_moves.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 
@@ -183,6 +184,38 @@ void ShapedTree::make_copies(const std::vector<size_t>& copies) {
   for (std::future<void>& other : others) other.get();
 }
 
+// The names of one file are made again together, so that none keeps an earlier run's.
+void ShapedTree::add_other_names(std::vector<size_t>& copies, std::set<std::string>& changed) {
+  std::set<uint64_t> inodes;
+  for (const size_t copy : copies) inodes.insert((*shape_)[copy].inode);
+  inodes.erase(0);
+  for (size_t next = 0; next < shape_->size() && !inodes.empty(); ++next) {
+    const Piece& piece = (*shape_)[next];
+    if (stamps_[next].self == 0 || !inodes.contains(piece.inode)) continue;
+    remove_file(at(piece.spot));
+    changed.insert(folder_around(piece.spot));
+    copies.push_back(next);
+  }
+}
+
+// They stay apart on a file system that refuses the link.
+void ShapedTree::join_names(const std::vector<size_t>& copies) {
+  std::map<uint64_t, std::vector<size_t>> files;
+  for (const size_t copy : copies) {
+    if ((*shape_)[copy].inode != 0 && stamps_[copy].self != 0)
+      files[(*shape_)[copy].inode].push_back(copy);
+  }
+  for (const auto& [inode, names] : files) {
+    const fs::path first = reach(at((*shape_)[names.front()].spot));
+    for (const size_t name : names | std::views::drop(1)) {
+      const fs::path path = reach(at((*shape_)[name].spot)), draft = new_draft_beside(path);
+      if (::link(first.c_str(), draft.c_str()) == 0) fs::rename(draft, path);
+    }
+    for (const size_t name : names)
+      stamps_[name].self = self_of(status_of(at((*shape_)[name].spot)));
+  }
+}
+
 // A client of NFS believes the names that it remembers in a folder until it sees that folder's
 // times change. It must look up the top's new name, and from there it finds a change at every
 // level. A local disk may be exported by NFS too.
@@ -204,6 +237,7 @@ void ShapedTree::show_changes(const std::set<std::string>& folders) {
 void ShapedTree::complete(Shape shape, const std::map<std::string, bool>& left) {
   shape_ = std::make_shared<Shape>(std::move(shape));
   stamps_.assign(shape_->size(), {});
+  std::vector<size_t> copies;
   std::set<std::string> changed;
   for (size_t next = 0; next < shape_->size(); ++next) {
     Piece piece = (*shape_)[next];
@@ -212,7 +246,9 @@ void ShapedTree::complete(Shape shape, const std::map<std::string, bool>& left) 
       piece = {piece.spot, Type::kDeadEnd, (*shape_)[index_in(*shape_, piece.text)].text};
     stamps_[next].self = make(piece);
     changed.insert(folder_around(piece.spot));
+    if (piece.type == Type::kCopy) copies.push_back(next);
   }
+  join_names(copies);
   show_changes(changed);
   for (const Piece& piece : *shape_) {
     if (piece.is_watched && (!left.contains(piece.spot) || left.at(piece.spot)))
@@ -273,7 +309,9 @@ void ShapedTree::give(std::shared_ptr<const Shape> shape, bool is_for_a_job) {
       if (piece.type == Type::kFolder) stamps_[next].marks = marks_of(at(piece.spot));
     }
   }
+  add_other_names(copies, changed);
   make_copies(copies);
+  join_names(copies);
   for (const size_t copy : copies) {
     stamps_[copy].self *= shows_writes;
     if (!is_for_a_job && stamps_[copy].self == 0) remove_file(at((*shape_)[copy].spot));

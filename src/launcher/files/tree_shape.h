@@ -33,6 +33,7 @@ struct Piece {
   bool is_watched = false;  // a folder whose time of access is to show a listing
   bool is_private = false;  // a copy that only the user may read
   bool is_own = false;      // to one attempt, so no other is given it
+  uint64_t inode = 0;       // unless it is zero, the copies that have the same are one file
   bool operator==(const Piece&) const = default;
 };
 
@@ -77,6 +78,8 @@ class ShapedTree {
   Survey recall_or_survey();
   uint64_t make(const Piece& piece) const;
   void make_copies(const std::vector<size_t>& copies);
+  void add_other_names(std::vector<size_t>& copies, std::set<std::string>& changed);
+  void join_names(const std::vector<size_t>& copies);
   void show_changes(const std::set<std::string>& folders);
   std::filesystem::path at(const std::string& spot) const { return top_.native() + spot; }
 

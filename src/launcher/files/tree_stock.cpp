@@ -232,13 +232,14 @@ void TreeStock::hand_on_the_empty() {
   });
 }
 
-size_t TreeStock::room() {
+size_t TreeStock::room(size_t most_lent) {
   const std::scoped_lock lock(mutex_);
   hand_on_the_empty();
-  if (!is_slow_) return SIZE_MAX;
+  const size_t affordable = most_lent - std::min(most_lent, lent_.size());
+  if (!is_slow_) return affordable;
   while (ready_.size() + coming_ < kMadeAhead && count_trees() < most_trees_)
     add_spare(new_tree(place_of_spares_ / (kUsed + random_name())));
-  return coming_ > 0 ? ready_.size() : std::max<size_t>(1, ready_.size());
+  return std::min(affordable, coming_ > 0 ? ready_.size() : std::max<size_t>(1, ready_.size()));
 }
 
 std::optional<ShapedTree> TreeStock::release(const fs::path& top) {

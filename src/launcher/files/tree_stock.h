@@ -36,7 +36,8 @@ class TreeStock {
   ShapedTree complete(const std::filesystem::path& top, Shape shape,
                       const std::map<std::string, bool>& left) const;
   // How many can be given without waiting. If trees are slow to make, it has more made meanwhile.
-  size_t room();
+  // It leaves no more than `most_lent` with attempts.
+  size_t room(size_t most_lent);
 
   // The attempt has counted, and its last process has gone. Afterwards `top` may lack what the
   // launcher put there, and `work_dir`, which was a link to `inner`, may be a folder with what the

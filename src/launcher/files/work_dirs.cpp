@@ -343,6 +343,9 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
     }
     return make_tree(plan, site, files_.templates(), values, room_, stock_);
   });
+  has_series_ |= std::ranges::any_of(tree.uncopied.dead_ends, [&](const study::DeadEnd& one) {
+    return one.kind == study::DeadEnd::Kind::kSeries && one.original != study::kWalkedFromOutside;
+  });
   tree.uncopied.is_local = is_local;
   tree.uncopied.shows_use = shows_use;
   tree.uncopied.awaits_visits = needs_tripwires && !plan.hints().use_a_container();
@@ -471,7 +474,9 @@ std::optional<fs::path> announce_late_attach(const fs::path& study_dir) {
 }
 
 size_t WorkDirs::room() const {
-  return std::min<size_t>(stock_.room(), std::max<int64_t>(1, kTimeToPrepare / took_to_prepare_));
+  const size_t most_lent = prepared_.empty() ? SIZE_MAX : std::max(at_once(), room_.most_trees());
+  return std::min<size_t>(stock_.room(most_lent),
+                          std::max<int64_t>(1, kTimeToPrepare / took_to_prepare_));
 }
 
 // Later attempts are given whatever this one has missed.
@@ -515,6 +520,26 @@ bool WorkDirs::may_continue(JobId id) try {
   return false;
 }
 
+// Finish opens the other dead ends. Those of a crowded folder are one link, which it cannot.
+void WorkDirs::remark_on_late_use(JobId id) {
+  std::set<std::string> used;
+  for (const study::DeadEnd& one : uncopied_inputs_of(id).dead_ends) {
+    if (one.kind == study::DeadEnd::Kind::kSeries &&
+        one.use(work_dir(id)) == study::DeadEnd::Use::kBySomeone)
+      used.insert(one.original);
+  }
+  if (used.contains(study::kWalkedFromOutside)) return;
+  for (const fs::path place : used) {
+    if (is_within(place, fs::canonical(reach(study_.home)))) continue;
+    memory_.missed.insert(place);
+    collector_.remark(
+        id, 'l',
+        fmt::format("counted, but something in {} was then used, which it had not been given. Any "
+                    "file that it tried to write there is lost. List that place in runs.links.",
+                    place.parent_path().string()));
+  }
+}
+
 void WorkDirs::release(JobId id, bool counted) {
   prepared_.erase(work_dir(id));
   int64_t began_ns = 0;
@@ -524,6 +549,7 @@ void WorkDirs::release(JobId id, bool counted) {
       const auto kept = restarts_ ? KeptTree::of_run(work_dir(id)) : std::nullopt;
       began_ns = kept ? kept->began_ns() : note ? note->written_ns : 0;
     }
+    if (counted && has_series_) remark_on_late_use(id);
     if (counted && restarts_) restarts_->close(id.run, study_.runs.remove_work_dirs);
     if (!counted && restarts_ && keep_for_the_next_job(id)) return;
   } catch (const std::runtime_error& error) {

@@ -71,6 +71,7 @@ class WorkDirs : public Workspace {
   std::string objection_to(const std::optional<KeptTree>& kept, RunId run,
                            const std::filesystem::path& restart_dir, bool needs_copies);
   study::UncopiedInputs uncopied_inputs_of(JobId id) const;
+  void remark_on_late_use(JobId id);
   bool has_missed_an_input(JobId id);
   bool keep_for_the_next_job(JobId id);
   void refuse_if_tried(const Changes& changes) const;
@@ -93,6 +94,7 @@ class WorkDirs : public Workspace {
   std::map<RunId, int> upsets_;
   std::set<RunId> killed_unread_;  // with its watcher, on another machine than this
   std::string question_;           // no attempt can count until the user has acted on it
+  bool has_series_ = false;        // of dead ends, in any tree so far
   RoomForCopies room_;
   std::optional<bool> shows_use_;  // whether the times of dead ends will do, without tripwires
   std::optional<RestartDirs> restarts_;

@@ -414,6 +414,18 @@ TEST_F(MirrorTest, AResultThatDoesNotFitThereStaysWholeAndLeavesNoPart) {
   fs::remove_all(elsewhere);
 }
 
+TEST_F(MirrorTest, TwoNamesOfOneInputAreOneFileInEveryAttempt) {
+  fs::create_hard_link(home_ / "deck", home_ / "case/twin");
+  study_.runs.links = {"deck", "case"};
+  const auto before = users_files();
+  launch({"sh", "-c", "[ {q} = A ] || echo {q} >> deck; cat case/twin"});
+  for (const auto& [run, output] : {std::pair(0, "Q\n"), {1, "Q\nB\n"}, {2, "Q\nC\n"}}) {
+    EXPECT_EQ(output_of(prepare(run)), output);
+    count(run);
+  }
+  EXPECT_EQ(users_files(), before);
+}
+
 TEST_F(MirrorTest, AnInputOfAnySizeIsAnOrdinaryFileOfEachAttemptsOwn) {
   for (const uintmax_t size : {kLarge, uintmax_t{17} << 30}) {
     write_large("case/terrain", size);
