@@ -102,6 +102,21 @@ def test_a_counted_file_keeps_its_inputs(entries: list[Entry], as_new: bool) -> 
     assert outcomes(entries, found, as_new) == [0, 2]
 
 
+def test_the_run_that_holds_a_doubtful_files_rate_does_not_lift_the_doubt() -> None:
+    entries: list[Entry] = []
+    for text, as_new, runs in (
+        ("A", False, [0]),
+        ("B", False, []),
+        ("B", False, []),
+        ("B", True, [1]),
+    ):
+        write("r/a", text)
+        (one := look("r/a", {"rate": "0.1"})).row = 0
+        matching = Matching(entries, [0] * bool(entries), lambda _: len(entries), as_new, ["rate"])
+        matching.match([one], {0: [*entries]})
+        assert [*matching.runs] == runs and len(entries) == 1 + (text == "B")
+
+
 def test_a_record_of_release_0_6_knows_its_files() -> None:
     write("r/a", "A")
     entry = {"run": 0, "first_name": "a", "inputs": {}, "path": "r/a", "name": "a"}

@@ -83,6 +83,15 @@ def test_an_edit_shows_and_a_new_start_does_not(defined: Any, text: str) -> None
     assert first.digest == again.digest != edited.digest and not first.unseen
 
 
+def test_the_function_itself_is_compared_even_if_it_is_installed() -> None:
+    def installed(factor: int) -> str:
+        scope = {"FACTOR": factor}
+        exec(compile("def f(x): return x * FACTOR", "/opt/site-packages/model.py", "exec"), scope)
+        return model_of(scope["f"]).digest
+
+    assert installed(1) == installed(1) != installed(2)
+
+
 def test_scratch_space_is_no_change_but_what_has_no_digest_is_asked_about() -> None:
     calls, bed, database = [], np.zeros(2), sqlite3.connect(":memory:")
 

@@ -40,12 +40,22 @@ class Model(NamedTuple):
 
 def model_of(function: Any, blanks: Collection[str] = ()) -> Model:
     """Comments and a new start make no difference. The globals `blanks` count as unset."""
-    walk = _Walk(blanks)
+    walk = _Walk(blanks, _scope_of(function))
     return Model(walk.digest(function, "itself"), walk.parts, walk.unseen, frozenset(walk.blanks))
 
 
 def digest_of(value: Any) -> str:
     return model_of(value).digest
+
+
+def _scope_of(function: Any) -> Any:
+    """Its own module's code is followed even if that is installed."""
+    while isinstance(function, functools.partial):
+        function = function.func
+    function = inspect.unwrap(function)
+    return getattr(
+        function if inspect.isroutine(function) else type(function).__call__, "__globals__", None
+    )
 
 
 def _hashed(value: Any) -> str:
@@ -81,7 +91,8 @@ def _bytes_in(file: str | Path) -> str:
 
 
 class _Walk:
-    def __init__(self, blanks: Collection[str]) -> None:
+    def __init__(self, blanks: Collection[str], scope: Any) -> None:
+        self._scope = scope
         self.parts: dict[str, str] = {}
         self.unseen: list[str] = []
         self.blanks = set(blanks)
@@ -184,11 +195,13 @@ class _Walk:
                 used[variable] = cell.cell_contents
             except ValueError:  # it is set only in a branch that was not taken
                 continue
-        if is_installed(code.co_filename) or code.co_filename.startswith("<frozen"):
+        is_theirs = is_installed(code.co_filename) or code.co_filename.startswith("<frozen")
+        if is_theirs and scope is not self._scope:
             # It may be a decorator's wrapper, which has its own records too.
             given = [it for it in used.values() if isinstance(it, (*_PLAIN, np.ndarray))]
             inner = [it for it in used.values() if callable(it)]
             inner = [function.__wrapped__] if hasattr(function, "__wrapped__") else inner
+            inner += getattr(function, "registry", {}).values()  # of functools.singledispatch
             return code.co_name, scope.get("__name__"), self.digest(given + inner, name)
         for variable in _names(code, "LOAD_GLOBAL", "LOAD_NAME"):
             if scope.get(variable) is None and self._is_set_later(variable, scope):
@@ -258,7 +271,8 @@ class _Walk:
         return described
 
     def _class(self, kind: type) -> Any:
-        if not _is_the_users(sys.modules.get(kind.__module__)):
+        module = sys.modules.get(kind.__module__)
+        if not _is_the_users(module) and vars(module) is not self._scope:
             return kind.__name__
         members = {
             name: value

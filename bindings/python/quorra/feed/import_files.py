@@ -75,10 +75,14 @@ class Finished:
         return [*filter(Path.is_file, dict.fromkeys(own + _named_by(own)))]
 
 
+def warn(text: str) -> None:
+    print(f"warning: {text}", file=sys.stderr)
+
+
 def _named_by(files: list[Path]) -> list[Path]:
     """The pieces of parallel files, and the arrays of XDMF files."""
     named: list[Path] = []
-    for file in files:
+    for file in filter(Path.is_file, files):
         with contextlib.suppress(ElementTree.ParseError, OSError):  # its reader will say so
             named += (part.file for part in parts_of(file) if part.file != file)
     return named
@@ -147,12 +151,7 @@ def _without_notes(paths: list[str]) -> list[str]:
     suffixes = {Path(path).suffix for path in paths if has_a_reader(Path(path))}
     others = [path for path in paths if suffixes and Path(path).suffix not in suffixes]
     if others:
-        print(
-            f"warning: {others[0]} is in no solver's format, so it was passed over",
-            end="",
-            file=sys.stderr,
-        )
-        print(f", with {len(others) - 1} more." if others[1:] else ".", file=sys.stderr)
+        warn(f"passed over {len(others)} files in no solver's format, such as {others[0]}.")
     return [path for path in paths if not suffixes or Path(path).suffix in suffixes]
 
 

@@ -6,7 +6,6 @@ import collections
 import contextlib
 import dataclasses
 import re
-import sys
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -17,7 +16,7 @@ from quorra.feed import clock, import_watch
 from quorra.feed.agreement import in_units_of
 from quorra.feed.grid import single_round_off
 from quorra.feed.import_contents import files_of, steps_in
-from quorra.feed.import_files import Finished
+from quorra.feed.import_files import Finished, warn
 from quorra.feed.import_timing import begin_alike, misfits, timing_of
 from quorra.feed.mesh_file import chosen_mesh
 from quorra.feed.meshes import Sought
@@ -140,21 +139,17 @@ def _time(sample: list[_Seen]) -> dict[str, Any] | None:
         return None
     usual, *others = (timing_of(one.times) for one in sample)
     if not all(begin_alike(one, usual) for one in others):
-        _warn("the runs begin at different times, so the maps' times count from each first step.")
+        warn("the runs begin at different times, so the maps' times count from each first step.")
         return {"times": (times - times[0]).tolist(), "units": word}
     is_standard = first.calendar in ("", "standard", "gregorian", "proleptic_gregorian")
     is_shared = all(begin_alike(one.by_calendar(), usual.by_calendar()) for one in others)
     if moment and usual.zero is None:
-        _warn(f'the date in "{first.units}" cannot be read, so the maps\' times have none.')
+        warn(f'the date in "{first.units}" cannot be read, so the maps\' times have none.')
     if usual.zero is None or not (is_standard and is_shared):
         return {"times": times.tolist(), "units": word}
     if re.fullmatch(_PLAIN_DATE, moment) and "!" not in first.units:
         return {"times": times.tolist(), "units": first.units}
     return {"times": times.tolist(), "units": f"{word} since {clock.moment_at(usual.zero)}"}
-
-
-def _warn(text: str) -> None:
-    print(f"warning: {text}", file=sys.stderr)
 
 
 def even_grid(centres: Any) -> dict[str, Any] | None:

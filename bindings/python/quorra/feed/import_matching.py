@@ -101,7 +101,7 @@ class Matching:
             name = self._other_input(own[0], one)
             was, now = own[0].inputs.get(name), (one.inputs or {})[name]
             why = f"it is run {own[0].run}, whose {name} was {was}, and cannot become {now}."
-            self.doubts.append((one, why + " Put that back." * bool(one.row is not None)))
+            self.doubts.append((one, why if own[0].run in self._counted else f"{why} {_AS_NEW}"))
         else:
             return False
         return True
@@ -143,16 +143,16 @@ class Matching:
         moved = [it for it in moved if it.path and not self._other_input(it, one)]
         earlier = [it for it in self._with("path", one.path) + moved if it.run not in self.runs]
         twins = [] if one.fault else [*self._twins(one)]
-        unsent = [it for it, _ in twins if not (self._as_new and os.path.lexists(it.path))]
-        unsent += self._with("digest", one.digest) if one.fault and has_key else []
-        free = [
-            it
-            for it in of_row + earlier + unsent
-            if not (it.run in self._counted or it.run in self.runs or self._other_input(it, one))
-        ]
-        if not self._as_new and (
-            doubt := self._doubt(one, twins, [] if free else earlier + of_row)
-        ):
+        alike = [it for it, _ in twins if self._is_free(it)]
+        alike = [it for it in alike if not (self._as_new and os.path.lexists(it.path))]
+        alike += self._with("digest", one.digest) if one.fault and has_key else []
+        free = [it for it in of_row + earlier + alike if self._is_free(it)]
+        free = [it for it in free if not self._other_input(it, one)]
+        is_mended = any(it.path for it in free)  # and not only the row that a doubt has left
+        doubt = (
+            "" if self._as_new else self._doubt(one, twins, [] if is_mended else earlier + of_row)
+        )
+        if doubt:
             is_copy = any(
                 not self._other_input(it, one) if has_key else self._rows_are_keys and it in of_row
                 for it, _ in twins
@@ -162,6 +162,9 @@ class Matching:
             return doubt
         self._take(free[0] if free else self._add(one), one)
         return ""
+
+    def _is_free(self, entry: Entry) -> bool:
+        return entry.run not in self._counted and entry.run not in self.runs
 
     def _place_row(self, one: Finished) -> str:
         """One that has no file here. It may have had one in an earlier import."""
@@ -185,12 +188,16 @@ class Matching:
         return ""
 
     def _twins(self, one: Finished) -> Iterator[tuple[Entry, str]]:
-        """Each with what it shares. A file that cannot be read has none."""
-        if not one.contents.values:
-            yield from ((it, "bytes") for it in self._with("digest", one.digest) if it.values)
-            return
-        yield from ((it, "bytes") for it in self._with("digest", one.digest))
-        yield from ((it, "values") for it in self._with("values", one.contents.values))
+        """Each with what it shares. Two files that cannot be read are no twins."""
+        for entry in self._with("values", one.contents.values):
+            yield entry, "bytes" if entry.digest == one.digest else "values"
+        for entry in self._with("digest", one.digest):  # another --field may have read its values
+            if (
+                entry.values != one.contents.values
+                or entry.run in self._counted
+                and not entry.values
+            ):
+                yield entry, "bytes"
         for rounding, mean, *_ in one.contents.sketches[:1]:
             finest, coarsest = (f(self._roundings | {rounding}) for f in (min, max))
             reach = 2 * coarsest + 2e-7 * abs(mean)

@@ -68,14 +68,10 @@ class Workers(ProcessPoolExecutor):
         super().__init__(count, context, _begin, (os.getpid(),))
 
     def __exit__(self, kind: Any, *_: object) -> None:
-        """After an interrupt, only the runs in hand go on. A second one ends those too."""
-        processes = [*self._processes.values()]
-        try:
-            self.shutdown(cancel_futures=kind is not None)
-        except KeyboardInterrupt:
-            for process in processes:
-                process.kill()
-            raise
+        """An interrupt kills them. Attempts has by then waited for the runs that it was sending."""
+        for process in [*self._processes.values()] if kind is KeyboardInterrupt else ():
+            process.kill()
+        self.shutdown()
 
 
 def despite_crashes(

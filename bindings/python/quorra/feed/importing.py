@@ -23,11 +23,12 @@ from quorra._definition import as_toml, export_and_stop, give_table, lock_folder
 from quorra._samples import Table
 from quorra.errors import BadInput, QuorraError, RunsFailed
 from quorra.feed import import_files, import_keys, import_timing
-from quorra.feed.import_files import Finished, Row
+from quorra.feed.import_files import Finished, Row, warn
 from quorra.feed.import_kept import KeptRuns
 from quorra.feed.import_matching import Matching
 from quorra.feed.import_record import FOLDER, Entry, Record, begin_attempts, without_the_taken
 from quorra.feed.import_servers import take_servers
+from quorra.feed.import_table import InputTable, as_inputs
 from quorra.feed.import_workers import (
     Workers,
     despite_crashes,
@@ -42,7 +43,6 @@ from quorra.feed.series import Writers
 from quorra.feed.source import Source
 
 _INCOMPLETE, _REFUSED, _INTERRUPTED = 1, 2, 130  # as for the other commands
-_RESERVED = "run", "attempt", "home", "file"  # as names of the study's parameters
 _MOST_LISTED = 10
 _PAGE = 1000
 
@@ -75,7 +75,7 @@ def _with_paths_from(home: Path, keys: dict[str, Any]) -> dict[str, Any]:
 
 def _check_partial(keys: dict[str, Any], file: str) -> None:
     """The rest is checked when the study is started."""
-    tables = {name: keys.get(name, {}) for name in ("runs", "fields", "mesh", "design")}
+    tables = {name: keys.get(name, {}) for name in ("runs", "fields", "mesh", "design", "weights")}
     if isinstance(tables["fields"], dict):
         tables |= {f"fields.{name}": one for name, one in tables["fields"].items()}
     for name in (name for name, one in tables.items() if not isinstance(one, dict)):
@@ -110,7 +110,8 @@ class _Import:
         self._fields: list[str] = job["fields"] or self._record.fields
         if not (job["fields"] or job["from"]):
             self._recall_options()
-        self._weights: list[str] = job["keys"].get("weights", {}).get("columns", [])
+        weights = job["keys"].get("weights", {})
+        self._weights: list[str] = [] if "table" in weights else weights.get("columns", [])
         self._columns: list[str] | None = None  # the study's inputs, once it has any runs
         self._rows: dict[int, list[Entry]] = {}  # the entries that each row of the table may name
         self._left_out: list[tuple[Finished, str]] = []
@@ -139,13 +140,14 @@ class _Import:
     def run(self) -> int:
         found = self._find()
         has_table = "table" in self._job and not self._has_own_file
-        table = self._table_rows() if has_table else []
-        naming = import_files.rows_of(found, table, self._job["table_file"])[1] if table else []
+        table = (
+            InputTable(self._job["table_file"], self._table_rows(), found) if has_table else None
+        )
         self._examine(found)
         self._start(found)
         counted = self._counted() if self._job["has_begun"] or self._has_own_file else set()
         self._forget_the_taken()
-        without_files = self._rows_without_files(found, table, naming)
+        without_files = self._rows_without_files(found, table)
         self._read(found, counted)
         before = counted
         while True:
@@ -253,36 +255,14 @@ class _Import:
         return [dict(zip(names, row)) for row in rows]
 
     def _rows_without_files(
-        self, found: list[Finished], table: list[Row], naming: list[str]
+        self, found: list[Finished], table: InputTable | None
     ) -> list[Finished]:
         """Gives each file its inputs. The other rows matter only if the runs have weights."""
         if not table:
             return []
-        rows = [_as_inputs(row, naming) for row in table]
-        columns = self._columns_among(list(rows[0]))
-        rows = [{name: row[column] for name, column in columns.items()} for row in rows]
-        for one in found:
-            one.inputs = rows[one.row or 0]
-        keys = [it for it in _as_inputs(found[0].filled, []) if it in columns]
-        self._rows = _entries_by_row(self._record.entries, table, naming, rows, keys)
-        unused = sorted({*range(len(rows))} - {one.row for one in found})
-        if unused:
-            _warn(f"{len(unused)} of the rows of {self._job['table_file']} have no file.")
-        names = (table[row][naming[0]] if naming else "(no file)" for row in unused)
-        without = [Finished(it, "", it, {}, rows[row], row=row) for row, it in zip(unused, names)]
-        return without if self._weights else []
-
-    def _columns_among(self, given: list[str]) -> dict[str, str]:
-        """For each of the study's inputs, which its first import fixed, the table's column."""
-        table, in_any_case = self._job["table_file"], {name.casefold(): name for name in given}
-        columns = {}
-        for name in given if self._columns is None else self._columns:
-            columns[name] = name if name in given else in_any_case.get(name.casefold(), "")
-            if not columns[name]:
-                raise BadInput(f"{table} lacks the study's input {name}, so nothing was imported.")
-        if extra := ", ".join(name for name in given if name not in columns.values()):
-            _warn(f"the study began without {extra}, of {table}.")
-        return columns
+        others = table.give_inputs(found, self._columns)
+        self._rows = table.entries_by_row(self._record.entries)
+        return others if self._weights else []
 
     def _stop_at_exit(self) -> None:
         def stop() -> None:
@@ -447,7 +427,7 @@ class _Import:
         else:
             raise BadInput(f"{self._left_out[0][0].shown}: {self._left_out[0][1]}")
         if matching.reweighted:
-            _warn(f"the weights of {matching.reweighted} earlier runs have changed, as given.")
+            warn(f"the weights of {matching.reweighted} earlier runs have changed, as given.")
         needed = max(matching.runs, default=0) + 1
         if needed > self._api().json("/v1/status")["settings"]["run_count"]:
             self._api().json("/v1/settings", {"run_count": needed})
@@ -458,9 +438,7 @@ class _Import:
             fields = self._api().json("/v1/study")["fields"]
             self._fields = [one["name"] for one in fields if not one["derived"]]
             if self._record.entries and not self._job["from"]:
-                _warn(
-                    f"the earlier imports' --field is unknown, so it is {' '.join(self._fields)}."
-                )
+                warn(f"the earlier imports' --field is unknown, so it is {' '.join(self._fields)}.")
 
     def _notes_attempts(self) -> bool:
         return any(entry.has_any_id for entry in self._record.entries)
@@ -564,7 +542,7 @@ class _ImportOfKept(_Import):
             )
         found = self._kept.found()
         for one in found:
-            one.inputs = _as_inputs(one.inputs or {}, ["file"])
+            one.inputs = as_inputs(one.inputs or {}, ["file"])
         return found
 
     def _fields_of_files(self) -> list[str]:
@@ -576,7 +554,7 @@ class _ImportOfKept(_Import):
     def _rows_without_files(self, *_: Any) -> list[Finished]:
         missing = self._kept.missing() if self._weights else []
         for one in missing:
-            one.inputs = _as_inputs(one.inputs or {}, ["file"])
+            one.inputs = as_inputs(one.inputs or {}, ["file"])
         return missing
 
     def _keys_shown_by(self, found: list[Finished]) -> dict[str, Any]:
@@ -607,33 +585,6 @@ class _ImportOfKept(_Import):
         arguments = {run: (one, *rest) for run, one in runs.items()}
         with _progress("importing", len(runs)) as bar, ThreadPoolExecutor(count) as threads:
             return self._attempt(threads, self._kept.send, arguments, bar)
-
-
-def _entries_by_row(
-    entries: list[Entry], table: list[Row], naming: list[str], inputs: list[Row], keys: list[str]
-) -> dict[int, list[Entry]]:
-    """Those that each row may be of: by the name in its column `naming`, or else by its `keys`."""
-    if naming:
-        files = [Finished(it.path or it.name, it.path, it.name) for it in entries]
-        rows = import_files.rows_by_name(files, table, naming[0])
-    else:
-        files = [
-            Finished("", "", "", {name: it.inputs.get(name, "") for name in keys}) for it in entries
-        ]
-        rows = import_files.rows_by_placeholders(files, inputs, "") if files else []
-    by_row = collections.defaultdict(list)
-    for entry, its_rows in zip(entries, rows):
-        for row in its_rows:
-            by_row[row].append(entry)
-    return by_row
-
-
-def _warn(text: str) -> None:
-    print(f"warning: {text}", file=sys.stderr)
-
-
-def _as_inputs(row: Row, but: list[str]) -> Row:
-    return {"table_" * (name in _RESERVED) + name: row[name] for name in row if name not in but}
 
 
 def _name_in(field: str) -> str:
