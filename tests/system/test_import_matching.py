@@ -117,6 +117,16 @@ def test_the_run_that_holds_a_doubtful_files_rate_does_not_lift_the_doubt() -> N
         assert [*matching.runs] == runs and len(entries) == 1 + (text == "B")
 
 
+def test_a_doubtful_file_that_is_renamed_takes_the_run_that_held_its_rate() -> None:
+    entries: list[Entry] = []
+    for name, inflow, runs in ("r/a", "1", [0]), ("second/a", "2", []), ("second/z", "2", [1]):
+        write(name, "dry")
+        (one := look(name, {"q": inflow, "rate": "0.1"})).row = 0
+        matching = Matching(entries, [0] * bool(entries), lambda _: len(entries), False, ["rate"])
+        matching.match([one])
+        assert [*matching.runs] == runs
+
+
 def test_a_record_of_release_0_6_knows_its_files() -> None:
     write("r/a", "A")
     entry = {"run": 0, "first_name": "a", "inputs": {}, "path": "r/a", "name": "a"}

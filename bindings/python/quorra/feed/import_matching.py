@@ -158,7 +158,7 @@ class Matching:
                 for it, _ in twins
             )
             if self._weights and one.row is not None and not (free or is_copy):
-                self._add(one)
+                self._add(one).values = one.contents.values * has_key  # it may yet be renamed
             return doubt
         self._take(free[0] if free else self._add(one), one)
         return ""
