@@ -28,7 +28,9 @@ These were weighed by argument.
 Each job has a folder in which its watchers keep marks. The next launcher removes it if it is empty. That one call shows that the job has ended, or keeps it from ever beginning,
 so an `sbatch` that failed or timed out costs no copy. Marks are ignored if the scheduler saw the job end, or if they are from the launcher's own machine and it finds no such process.
 
-Otherwise the old job may wake, and write by its current folder, by an open file or by a full path.
+A solver lets go of its run before its job has ended. So an allocation does not claim a run while another's post still lists its last job.
+
+A job that is still marked after all that may wake, and write by its current folder, by an open file or by a full path.
 
 | Option | Verdict |
 |---|---|

@@ -57,8 +57,11 @@ class Launcher {
   void hear(PeerNews news) { peers_ = std::move(news); }
   // This process has been suspended since the last step began, perhaps with its jobs.
   void resume(TimePoint now);
-  // Whether others' jobs hold places after their attempts have ended, which only their posts show.
-  bool needs_all_jobs() const { return !config_.runs.overlap; }
+  // Whether others' jobs hold places, or their runs' directories, after their attempts have ended,
+  // which only their posts show.
+  bool needs_all_jobs() const {
+    return !config_.runs.overlap || !config_.runs.continue_codes.empty();
+  }
   Post post() const;
   // How long to wait before the next step, unless a notice comes or a job ends.
   LauncherClock::duration pause() const;

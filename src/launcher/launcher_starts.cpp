@@ -88,7 +88,7 @@ size_t Launcher::free_places() const {
     if (!is_ours(attempt)) ++held_by_owner[attempt.owner];
   }
   for (const auto& [owner, jobs] : peers_.jobs) {
-    if (needs_all_jobs())
+    if (!config_.runs.overlap)
       held_by_owner[owner] +=
           std::ranges::count_if(jobs, [&](JobId id) { return !book_.open_attempt(id); });
   }
@@ -147,7 +147,7 @@ void Launcher::start_runs() {
 // does.
 std::vector<protocol::Attempt> Launcher::keep_to_places(std::vector<protocol::Attempt> granted) {
   if (granted.empty()) return granted;
-  if (needs_all_jobs()) config_.confer();
+  if (!config_.runs.overlap) config_.confer();
   std::vector<protocol::Fence> fences;
   for (const size_t places = free_places(); granted.size() > places; granted.pop_back()) {
     fences.push_back(excused({granted.back().run, granted.back().number},
@@ -188,6 +188,9 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
     if (turn.unlaunched && config_.window != 0 && outstanding++ >= config_.window) break;
     const JobId last = {turn.run, book_[turn.run].attempts};
     if (watched_.contains(last) || scheduler_.room_for(turn.run) <= claims.size()) continue;
+    // Another allocation's job may have let go of its run, and yet be writing its checkpoint.
+    const auto has_it = [&](const auto& peer) { return peer.second.contains(last); };
+    if (!config_.runs.continue_codes.empty() && std::ranges::any_of(peers_.jobs, has_it)) continue;
     if (is_suspect(turn.run) && std::exchange(has_suspect, true)) continue;
     claims.push_back({turn.run, last.attempt + 1, config_.owner});
   }

@@ -273,6 +273,19 @@ TEST(Packing, AnAttemptThatGotFurtherIsExcusedHoweverOftenItsAllocationIsCancell
   EXPECT_EQ(study.failed_attempts(), 0);
 }
 
+TEST(Packing, ARunGoesOnOnlyWhenAnotherAllocationsJobHasLeftItsDirectory) {
+  ModelStudy study({1, 1, 1});
+  study.config.runs.continue_codes = {75};
+  study.run_for(2s);
+  study.launcher().hear({.present = 1, .jobs = {{"another", {JobId{0, 1}}}}});
+  study.end_job({0, 1}, 75 << 8);
+  study.run_for(20s);
+  EXPECT_EQ(study.started.size(), 1);
+  study.launcher().hear({.present = 1, .jobs = {{"another", {}}}});
+  study.run_for(2s);
+  EXPECT_EQ(study.started.size(), 2);
+}
+
 TEST(Packing, AStopExcusesASolverThatHeardTheSameSignalFirst) {
   ModelStudy study({1, 1, 1});
   study.run_for(2s);
