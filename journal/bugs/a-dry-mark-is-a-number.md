@@ -10,7 +10,7 @@
 - `fill_value = -3.4028235e38`, `after_end` with the fill value, and `outside = -9999` without `missing` put those numbers in the maps.
 - Outside a footprint, an expression was computed at x = y = z = 1.
 - "Never" leaked into expressions, the convergence figures, `.xmf` files and the page's "run Infinity". Marks leaked into `hazard_curve` and tolerances. The report overlooked cells that one run alone flooded.
-- The feed computed with a mark such as -1, so `t / 3600` made dry ground the earliest arrival.
+- The feed computed with a mark such as -1, so `t / 3600` made dry ground the earliest arrival. An XDMF `Function` computed with marks and fill values too, and NumPy's masked arithmetic there turned an infinity into dry ground.
 
 **Cause.** A mark had a place among the values that arithmetic could move. Its side was inferred again at every start, from names and from the text of expressions, and `is_tested_for` guessed which comparisons meant the mark's own number.
 
@@ -20,4 +20,4 @@
 
 **Cost.** Stored format 13. Some study files are asked for `low_is_worse`, and `arrival < 0` must be written `arrival == -1`. A stored study keeps its wrong maps, and says which they may be.
 
-**Tests.** `test_dry_rule.py`, `test_dry_readers.py`, `test_doubtful_marks.py`, and the feed's in `test_fed_meanings.py`.
+**Tests.** `test_dry_rule.py`, `test_dry_readers.py`, `test_doubtful_marks.py`, and the feed's in `test_fed_meanings.py` and `test_feed_infinities.py`.

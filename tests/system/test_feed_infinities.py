@@ -6,6 +6,10 @@ import h5py
 import numpy as np
 import pytest
 
+import quorra
+from support.cluster import MakeCluster
+from support.given_values import ONE_RANK
+from system.test_feed_mistakes import feed, folder_of
 from system.test_feed_preview import preview
 
 STUDY = 'name = "a"\ncells = 3\ntime.step = 600\nruns.count = 1\nfields.depth.missing = 0\nsteps = '
@@ -50,3 +54,26 @@ def test_an_infinite_time_is_refused(units: str, steps: str, tmp_path: Path) -> 
         file["time"].attrs["units"] = units
     done = preview(tmp_path, f"--field=depth=out.h5{steps}", study=STUDY + "2")
     assert done.returncode == 2 and "diverge" in done.stderr
+
+
+@pytest.mark.parametrize("last, right", [("inf", None), ("-9999", 9999), ("9999", 9999), ("-4", 2)])
+def test_a_function_of_xdmf_hides_no_infinity_and_computes_with_no_mark(
+    make_cluster: MakeCluster, last: str, right: float | None
+) -> None:
+    depth = {"missing": 9999, "fill_value": -9999}
+    cluster = make_cluster({"cells": 2, "steps": 1, "fields": {"depth": depth}} | ONE_RANK).up()
+    (folder_of(cluster, 0) / "out.xmf").write_text(
+        '<Xdmf><Domain><Grid><Topology TopologyType="Triangle" NumberOfElements="2">'
+        '<DataItem Dimensions="2 3" NumberType="Int">0 1 2 1 3 2</DataItem></Topology>'
+        '<Geometry GeometryType="XY"><DataItem Dimensions="4 2">0 0 1 0 0 1 1 1</DataItem>'
+        '</Geometry><Attribute Name="depth" Center="Cell">'
+        '<DataItem ItemType="Function" Function="SQRT($0 * $0) / 2" Dimensions="2">'
+        f'<DataItem Dimensions="2">6 {last}</DataItem></DataItem>'
+        "</Attribute></Grid></Domain></Xdmf>"
+    )
+    done = feed(cluster, 0, "--field=depth=out.xmf", "--own-files")
+    if right is None:
+        assert done.returncode == 2 and "infinite" in done.stderr, done.stderr
+    else:
+        assert done.returncode == 0, done.stderr
+        assert quorra.open(cluster.dir).depth_max.values.ravel().tolist() == [3, right]

@@ -43,6 +43,7 @@ class Wanted(NamedTuple):
     misfit: Callable[[Any], str] = lambda centres: ""  # why they are not those of that mesh
     positions: Any = None  # with `any_mesh`, the x, y and z of each id in the place's mesh.file
     may_be_partial: bool = False  # a step with ids, or a window of `grid`, may have fewer cells
+    dry_mark: float | None = None  # the field's own, unless a real value could have that number
 
 
 class When(NamedTuple):

@@ -100,7 +100,10 @@ class Source:
         self.footprint = Footprint(self.field, field)
         wanted = Wanted("", self.cells, self.is_vector, *facts, *checks)
         wanted = wanted._replace(may_be_partial=field.get("takes_footprints", False))
-        self._wanted = [wanted._replace(name=name) for name in self.arrays]
+        # `missing` is outside the results, but an array may really have it, as a bed at -1 does.
+        mark = field.get("dry_mark", 0)
+        self._mark = None if -999 < mark < 9999 else mark
+        self._wanted = [wanted._replace(name=name, dry_mark=self._mark) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
         self._times = Times(self.files, self.field, self.steps, field.get("time"))
@@ -114,9 +117,6 @@ class Source:
         self._first_places: dict[str, Any] = {}  # by what gives them
         self._checked: object = None  # the function that last gave centres
         self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
-        # `missing` is outside the results, but an array may really have it, as a bed at -1 does.
-        mark = field.get("dry_mark", 0)
-        self._mark = None if -999 < mark < 9999 else mark
         self._has_dry_side: bool = field.get("has_dry_side", False)
         self._small_mark = mark if self._mark is None and "fill_value" not in field else None
         self._newest: list[Any] = []

@@ -14,6 +14,7 @@ from xml.etree.ElementTree import Element
 
 import numpy as np
 
+from quorra._arrays import holds
 from quorra.errors import BadInput
 from quorra.feed.decoding import Variable, group_attributes_of_hdf5
 from quorra.feed.meshes import Block, Mesh, Sought, mesh_of
@@ -34,16 +35,15 @@ _CORNERS = {
     "hexahedron": 8,
 }
 _SOLIDS = "tet", "pyramid", "wedge", "hex"
-_OPERATORS = {
-    ast.Add: np.ma.add,
-    ast.Sub: np.ma.subtract,
-    ast.Mult: np.ma.multiply,
-    ast.Div: np.ma.divide,
+_OPERATORS: dict[type, Callable[..., Any]] = {
+    ast.Add: np.add,
+    ast.Sub: np.subtract,
+    ast.Mult: np.multiply,
+    ast.Div: np.divide,
 }
 _FUNCTIONS: dict[str, Callable[..., Any]] = {
-    "sqrt": np.ma.sqrt,
-    "abs": np.ma.abs,
-    "join": lambda *parts: np.ma.column_stack(parts),
+    "sqrt": np.sqrt,
+    "abs": np.abs,
 }
 
 
@@ -61,6 +61,16 @@ def _words_in(numbers: str | None) -> list[str]:
     return with_plain_numbers(f" {numbers or ''} ".encode()).decode().split()
 
 
+def _applied(function: Callable[..., Any], parts: list[Any]) -> Any:
+    """Missing or infinite wherever a part is. NumPy's masked arithmetic would hide an infinity."""
+    known = [np.ma.filled(one, 0) for one in parts]
+    with np.errstate(all="ignore"):
+        values = function(*known)
+    diverged = functools.reduce(np.logical_or, map(np.isinf, known))
+    missing = functools.reduce(np.logical_or, map(np.ma.getmaskarray, parts))
+    return np.ma.array(np.where(diverged, np.inf, values), mask=missing & ~diverged)
+
+
 def _value_of(node: ast.expr, items: list[Any]) -> Any:
     """Of a Function, whose $0 is spelt _0. Raises KeyError if it is not plain arithmetic."""
     if isinstance(node, ast.Name):
@@ -68,9 +78,12 @@ def _value_of(node: ast.expr, items: list[Any]) -> Any:
     if isinstance(node, ast.Constant):
         return float(node.value)
     if isinstance(node, ast.BinOp):
-        return _OPERATORS[type(node.op)](_value_of(node.left, items), _value_of(node.right, items))
+        return _applied(
+            _OPERATORS[type(node.op)], [_value_of(one, items) for one in (node.left, node.right)]
+        )
     if isinstance(node, ast.Call) and isinstance(node.func, ast.Name):
-        return _FUNCTIONS[node.func.id.lower()](*(_value_of(one, items) for one in node.args))
+        name, parts = node.func.id.lower(), [_value_of(one, items) for one in node.args]
+        return np.ma.column_stack(parts) if name == "join" else _applied(_FUNCTIONS[name], parts)
     raise KeyError(node)
 
 
@@ -195,7 +208,7 @@ class Xdmf(Output):
         return [(at, one) for at in places for one in named if one.get("Center", "Node") == at]
 
     def _by_id(self, ids: Element | None, array: Element, wanted: Wanted) -> tuple[Any, Any]:
-        values = self._read(array, wanted.fill_value)
+        values = self._read(array, wanted)
         rows: Any = slice(None)
         if self.ids and ids is not None:
             rows = self.rows_by_id(self._read(ids).ravel(), wanted, values)
@@ -290,22 +303,27 @@ class Xdmf(Output):
         is_from_there = not where and not file.exists() and Path(name).parent == self._folder
         return Path(name) if is_from_there else file, where
 
-    def _read(self, owner: Element, fill_value: float | None = None) -> Any:
+    def _read(self, owner: Element, wanted: Wanted | None = None) -> Any:
         items = [*map(self._followed, owner.findall("DataItem"))]
         if len(items) != 1:
             raise self._unread(f"its {owner.get('Name', owner.tag)} is not one array")
-        return self._item(items[0], owner.get("Name", owner.tag), fill_value)
+        return self._item(items[0], owner.get("Name", owner.tag), wanted)
 
-    def _item(self, item: Element, name: str, fill_value: float | None) -> Any:
+    def _item(self, item: Element, name: str, wanted: Wanted | None) -> Any:
+        fill_value, mark = (wanted.fill_value, wanted.dry_mark) if wanted else (None, None)
         kind = item.get("ItemType", item.get("Type", "Uniform"))
         if kind == "Uniform":
             return self._plain(item, name, fill_value)
         inner = [*map(self._followed, item.findall("DataItem"))]
         if kind == "HyperSlab" and len(inner) == 2:
-            return self._slab(inner[0], self._item(inner[1], name, fill_value), name)
+            return self._slab(inner[0], self._item(inner[1], name, wanted), name)
         if kind != "Function":
             raise self._unread(f"its {name} is a {kind}")
-        parts = [np.squeeze(self._item(one, name, fill_value)).astype(float) for one in inner]
+        parts = []
+        for one in inner:
+            part = np.squeeze(self._item(one, name, wanted))
+            is_dry = holds(np.ma.getdata(part), [fill_value, mark])
+            parts.append(np.ma.array(part, float, mask=is_dry))
         formula = item.get("Function", "").strip()
         try:
             return _value_of(ast.parse(formula.replace("$", "_"), mode="eval").body, parts)
