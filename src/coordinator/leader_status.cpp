@@ -8,6 +8,7 @@
 #include "coordinator/describe.h"
 #include "coordinator/leader.h"
 #include "coordinator/log/missing_votes.h"
+#include "coordinator/placement/disk_use.h"
 
 namespace quorra::coordinator {
 
@@ -85,9 +86,10 @@ std::string Leader::waiting_for() const {
             ? "used up server.kept_disk. Add ranks, or raise it"
             : "outgrown the plan, and taken most of the disk. Make room, or set server.kept_disk");
   }
-  const auto is_full = [this](const RankView& rank) {
-    return rank.up() && (rank.report.disk_exhausted ||
-                         (placement_.cramped() && rank.report.room_for_copies == 0));
+  std::optional<DiskUse> cramped;
+  if (placement_.cramped()) cramped.emplace(ledger, sessions_.views());
+  const auto is_full = [&](const RankView& rank) {
+    return rank.up() && (rank.report.disk_exhausted || (cramped && cramped->is_cramped(rank)));
   };
   if (const auto full = sessions_.views().such_that(is_full); !full.empty() && epochs_.held_up()) {
     return fmt::format(

@@ -39,6 +39,9 @@ struct RankContext {
   // process had reported.
   std::optional<Epoch> caught_up_at;
   bool inheritance_replicated = false;  // the leader has said that every holder has that epoch
+  // Of all the shards' records that are only in memory, for as long as a shard or a reader has
+  // them.
+  std::shared_ptr<std::atomic<uint64_t>> unlogged_bytes = std::make_shared<std::atomic<uint64_t>>();
   // Residence sets these three. The shards are those that should be loaded and may not; ascending.
   study::MemoryBudget memory;
   std::vector<ShardId> without_memory;
@@ -54,7 +57,7 @@ struct RankContext {
   // If so, it checkpoints early and honours no pins: a reader whose pin is lost can ask again.
   bool short_of_disk() const {
     const double unused = double(space.handoff_budget()) - double(stats.handoff_bytes);
-    return !space.can_spare(std::min(unused, double(config.free_for_handoffs)));
+    return !space.can_spare(std::min(unused, double(space.free_for_handoffs())));
   }
   // Whether it is worth beginning to write, or to fetch, checkpoints of so many bytes.
   bool has_room_for_checkpoints(double bytes) const {

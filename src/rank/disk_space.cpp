@@ -18,12 +18,26 @@ constexpr uint64_t kFilledAtOnce = 64 << 10;  // the plan has no memory for a wh
 
 void DiskSpace::measure() {
   const auto written = double(volume_.bytes_written);
-  const auto free_bytes = double(volume_.disk.free_bytes());
-  full_at_ = written + free_bytes;
+  full_at_ = written + double(volume_.disk.free_bytes());
+}
+
+void DiskSpace::follow(const Use& use) {
+  for_checkpoint_ = double(use.checkpoint);
+  if (use.ranks_on_disk > 0) ranks_on_disk_ = use.ranks_on_disk;
   if (!config_.divide_disk) return;
-  const study::RankDisk shares = config_.divide_disk(free_bytes);
-  reserve_ = std::max<double>(reserve_, double(shares.reserve));
-  handoff_budget_ = std::max<uint64_t>(handoff_budget_, shares.handoffs);
+  const double room = std::max(free(), 0.0) / ranks_on_disk_ + double(use.shards + use.handoffs);
+  // States are taken to be the same share of what it would inherit as of its own files.
+  const double of_states = std::min(use.binned.states / double(use.shards + 1), 1.0);
+  shares_ = config_.divide_disk(
+      room, {use.binned.states + of_states * double(use.to_inherit), use.binned.run});
+  shares_.handoffs = std::max(shares_.handoffs, use.handoffs);  // it cannot take those back
+  longest_log_ratio_ = std::max(longest_log_ratio_, shares_.log_ratio);
+  // It must not shrink because other programs fill the disk, which is what it guards against.
+  reserve_ = std::max<double>(reserve_, double(shares_.reserve));
+}
+
+wire::CopyRoom DiskSpace::room_for_copies() const {
+  return {uint64_t(std::clamp(room(), 0.0, 1e18)), uint64_t(reserve())};
 }
 
 std::shared_ptr<File> DiskSpace::take_spare(const std::string& name) {

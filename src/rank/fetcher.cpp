@@ -38,27 +38,17 @@ SegmentLabel last_label(uint64_t study_id, ByteView records) {
 // So a shard rather stays short of a copy, until the leader finds a rank with room.
 void Fetcher::find_copies_without_room() {
   without_room_.clear();
-  double stored = 0, copies = 0;
-  for (const auto& [id, shard] : shards_) {
-    const auto bytes = double(shard.store()->total_bytes());
-    stored += bytes, copies += bytes > 0;
-  }
-  // Each will be about as large as the others.
-  const double usual = std::max(stored / std::max(copies, 1.0), 1.0);
-  double room = context_.space.room();
-  for (const bool ordered : {true, false}) {
-    for (const auto& [id, shard] : shards_) {
-      if (context_.appended().holds(context_.name(), id)) continue;
-      if ((context_.copy_order(id) != nullptr) != ordered) continue;
-      const double wanted = std::max(usual - double(shard.store()->total_bytes()), 0.0);
-      if (wanted > room) {
-        without_room_.push_back(id);
-      } else {
-        room -= wanted;
-      }
+  room_for_copies_ = context_.space.room_for_copies();
+  for (const wire::Copy& order : context_.directive.copies) {
+    const auto shard = shards_.find(order.shard);
+    if (shard == shards_.end() || context_.appended().holds(context_.name(), order.shard)) continue;
+    const uint64_t has = shard->second.size().stored + drafted(order.shard);
+    if (room_for_copies_.fits(order.size, has)) {
+      room_for_copies_.take(order.size, has);
+    } else {
+      without_room_.push_back(order.shard);
     }
   }
-  room_for_copies_ = uint32_t(std::clamp<double>(room / usual, 0, context_.config.layout.shards()));
 }
 
 const RankName* Fetcher::source_for(ShardId shard) const {
@@ -192,6 +182,10 @@ uint64_t Fetcher::downloaded(const Shard& shard) const {
 bool Fetcher::is_downloading(ShardId shard) const {
   const auto fetch = fetches_.find(shard);
   return fetch != fetches_.end() && fetch->second.download;
+}
+
+uint64_t Fetcher::drafted(ShardId shard) const {
+  return is_downloading(shard) ? fetches_.at(shard).download->offset : 0;
 }
 
 bool Fetcher::urgent(ShardId shard) const {
@@ -376,15 +370,15 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
       download->offset != part.offset || std::exchange(download->writing, true)) {
     return;
   }
-  download->offset += payload.size();
-  const bool last = download->offset >= part.file_bytes;
+  const uint64_t end = part.offset + payload.size();
+  const bool last = end >= part.file_bytes;
   const auto draft = download->draft;
   const auto write = [store = fetch.store, draft, payload, last] {
     if (!draft->file) *draft = store->begin_checkpoint();
     store->extend(*draft, {&payload, 1});
     if (last && !store->adopt(std::exchange(*draft, {}))) throw CorruptData("a damaged checkpoint");
   };
-  const auto go_on = [this, id = part.shard, draft, last](bool sound) {
+  const auto go_on = [this, id = part.shard, draft, end, last](bool sound) {
     Fetch* const found = still_downloading(id, draft);
     if (!found) return discard(draft);
     Fetch& fetch = *found;
@@ -393,6 +387,7 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
       back_off(fetch);
       return end_download(fetch);
     }
+    fetch.download->offset = end;
     fetch.download->paused = !last;
     if (!last) return resume_download(id, fetch);
     fetch.download.reset();

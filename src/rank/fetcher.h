@@ -20,13 +20,15 @@ class Fetcher {
   void reconcile(bool committing);
   // The ranks that this one has been unable to fetch from for some seconds.
   std::vector<RankName> unreachable() const;
-  // The bytes that have arrived of a checkpoint that the shard needs in order to catch up, and of
-  // its archives; or 0.
+  // The bytes that have been written of a checkpoint that the shard needs in order to catch up, and
+  // of its archives; or 0.
   uint64_t downloaded(const Shard& shard) const;
   bool is_downloading(ShardId shard) const;
+  // The bytes that have been written of any checkpoint of the shard.
+  uint64_t drafted(ShardId shard) const;
   // As in wire::Report.
   const std::vector<ShardId>& without_room() const { return without_room_; }
-  uint32_t room_for_copies() const { return room_for_copies_; }
+  wire::CopyRoom room_for_copies() const { return room_for_copies_; }
   const HandoffFetcher& handoffs() const { return handoffs_; }
 
  private:
@@ -39,8 +41,8 @@ class Fetcher {
   // Of a checkpoint, and first of any archives without which that would not count.
   struct Download {
     Epoch epoch = 0;
-    uint64_t bytes = 0;  // of the checkpoint, as its source says
-    uint64_t offset = 0;
+    uint64_t bytes = 0;   // of the checkpoint, as its source says
+    uint64_t offset = 0;  // so much has been written
     std::optional<uint32_t>
         archives_from;  // the run that was last asked for, until the checkpoint is
     bool writing = false;
@@ -94,7 +96,7 @@ class Fetcher {
   std::map<RankName, Peer> peers_;
   std::map<ShardId, Fetch> fetches_;
   std::vector<ShardId> without_room_;
-  uint32_t room_for_copies_ = 0;
+  wire::CopyRoom room_for_copies_;
   Time repair_began_ = context_.loop.now();  // since when it has had urgent new copies to make
   Duration between_transfers_{};             // of one new copy
   HandoffFetcher handoffs_{context_, [this](const RankName& rank) { return channel_to(rank); }};

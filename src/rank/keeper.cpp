@@ -301,7 +301,7 @@ uint64_t Keeper::most_bytes(ShardId shard, uint64_t code_bytes) const {
 bool Keeper::has_disk_for(uint64_t bytes) const {
   const uint64_t total = file_bytes_ + arriving_bytes_ + bytes;
   const uint32_t heirs =
-      total > context_.config.free_for_handoffs ? context_.config.ranks_on_disk : 1;
+      total > context_.space.free_for_handoffs() ? context_.space.ranks_on_disk() : 1;
   return total <= context_.space.handoff_budget() &&
          context_.space.can_spare(double(arriving_bytes_ + bytes + heirs * room_for_copies_)) &&
          kept_.size() + arrivals_.size() < protocol::kMostHandoffs;
@@ -317,7 +317,8 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
     if (kept_.contains(id)) continue;
     const uint64_t codes = sizes_.most_codes(shard, sender.opening),
                    bytes = most_bytes(shard, codes);
-    largest_asked_ = std::max(largest_asked_, bytes);
+    uint64_t& largest = asked_[id.token];
+    largest = std::max(largest, bytes);
     if (!arrivals_.contains(id) && wanted(id) && has_disk_for(bytes) &&
         (arrivals_.empty() || arriving_bytes_ + bytes <= memory)) {
       arrivals_[id] = {
@@ -357,8 +358,14 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
     const protocol::Attempt* attempt = context_.appended().find(handoff.first.token);
     return !attempt || !attempt->open();
   };
-  shut_ =
-      !has_disk_for(largest_asked_) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
+  // A sender leaves a keeper that is shut, so what it asked for stands until its attempt has ended.
+  std::erase_if(asked_, [this](const auto& asked) {
+    const protocol::Attempt* attempt = context_.appended().find(asked.first);
+    return !attempt || !attempt->open();
+  });
+  uint64_t largest = most_bytes(0, 0);
+  for (const auto& [token, bytes] : asked_) largest = std::max(largest, bytes);
+  shut_ = !has_disk_for(largest) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
   context_.stats.handoff_bytes = file_bytes_ + arriving_bytes_;
   note_last_copies();
   unread_.empty() ? scrub_next() : read_unread();

@@ -99,7 +99,7 @@ class Keeper {
   RankContext& context_;
   protocol::InboundChannels& inbound_;
   const protocol::RunSizes sizes_{context_.config.layout};
-  uint64_t largest_asked_ = most_bytes(0, 0);  // of any handoff
+  std::map<Token, uint64_t> asked_;  // for each open attempt, the bytes of its largest handoff
   HandoffExtents kept_;
   std::set<wire::HandoffId> changes_;  // since the last report
   Time sweep_at_;

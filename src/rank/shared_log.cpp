@@ -107,7 +107,7 @@ uint64_t SharedLog::planned_waste(const Shards& shards) const {
     states += state, logs += std::clamp(held, log, log + study::kLogFileShare * state);
   }
   const auto copies = double(std::max<size_t>(shards.size(), 1));
-  const double planned = states * study::mean_log(context_.config.checkpoint_log_ratio, copies);
+  const double planned = states * study::mean_log(context_.space.log_ratio(), copies);
   return uint64_t(std::clamp(planned - logs, 0.0, 1e18));
 }
 

@@ -52,6 +52,7 @@ double Shape::value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) co
     return checksum(std::as_bytes(std::span(key))) >> 44;
   };
   if (idle_shard && cell < shard_cells) return 0;
+  if (river && cell >= shard_cells) return 0;
   if (uneven && run % 5 != 0 && cell % shard_cells >= 4) return 0;
   // The water reaches so far into each shard, from its far end.
   if (dry && shard_cells - cell % shard_cells > draw(~(cell / shard_cells)) % shard_cells) return 0;

@@ -39,6 +39,7 @@ struct Shape {
   mutable bool is_upgraded = false;
   bool dry = false;          // most cells are 0 in most runs, and some in all
   bool idle_shard = false;   // the first is all 0, so that its log hardly grows
+  bool river = false;        // all but the first are, so that it is far larger than the others
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input
   bool keep_values = false;  // of every field

@@ -26,8 +26,9 @@ std::vector<uint32_t> without(std::vector<uint32_t> holders, uint32_t rank) {
 }  // namespace
 
 TargetChooser::TargetChooser(const protocol::LedgerState& ledger, const Candidates& candidates,
-                             uint32_t replicas)
+                             uint32_t replicas, std::span<const wire::CopySize> sizes)
     : replicas_(replicas), shards_(ledger.shards()) {
+  for (ShardId shard = 0; shard < sizes.size(); ++shard) shards_[shard].size = sizes[shard];
   std::set<RankName> names;
   for (const auto& [name, member] : ledger.members()) names.insert(name);
   for (const auto& [name, candidate] : candidates) names.insert(name);
@@ -116,12 +117,12 @@ int TargetChooser::clashes(const Ids& holders) const {
 }
 
 bool TargetChooser::fits(ShardId shard, Id rank) const {
-  return room_[rank] > 0 || shards_[shard].copies.contains(rank) ||
+  return room_[rank].fits(shards_[shard].size) || shards_[shard].copies.contains(rank) ||
          among(rank, shards_[shard].holders);
 }
 
 void TargetChooser::take_room(ShardId shard, Id rank) {
-  if (!shards_[shard].copies.contains(rank) && room_[rank] > 0) --room_[rank];
+  if (!shards_[shard].copies.contains(rank)) room_[rank].take(shards_[shard].size);
 }
 
 std::optional<TargetChooser::Id> TargetChooser::pick_backup(ShardId shard, const Ids& holders,
@@ -277,7 +278,8 @@ void TargetChooser::fit_primaries(const std::set<RankName>& awake) {
 
 bool TargetChooser::can_keep(ShardId shard, Id rank) const {
   const double bytes = shards_[shard].kept_bytes;
-  return bytes == 0 || bytes < ranks_[rank].kept_room || among(rank, shards_[shard].holders);
+  return fits(shard, rank) &&
+         (bytes == 0 || bytes < ranks_[rank].kept_room || among(rank, shards_[shard].holders));
 }
 
 // The wettest shards go first, so that few need move.
@@ -386,7 +388,7 @@ void TargetChooser::move(ShardId shard, const Ids& holders, Id receiver) {
 }
 
 bool TargetChooser::has_room(Id rank) const {
-  return !ranks_[rank].busy && room_[rank] > 0 && ranks_[rank].arriving < kMostArriving;
+  return !ranks_[rank].busy && room_[rank].spare > 0 && ranks_[rank].arriving < kMostArriving;
 }
 
 // Unless the receiver is a holder already, one must make way: one on its host, or else the one that

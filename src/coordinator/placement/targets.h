@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/ledger/state.h"
+#include "protocol/wire/messages.h"
 
 namespace quorra::coordinator {
 
@@ -27,15 +28,16 @@ class TargetChooser {
     std::string host;
     std::map<ShardId, Epoch> copies;         // what it already has, and up to which epoch
     bool busy = false;                       // so that it is given a shard only if it must be
-    uint32_t room = UINT32_MAX;              // on its disk, for copies of so many further shards
+    wire::CopyRoom room;                     // on its disk, for shards other than `copies`
     uint32_t most_primaries = UINT32_MAX;    // for which it has memory
     uint64_t kept_disk = 0;                  // its budget, if any
     std::map<ShardId, uint64_t> kept_bytes;  // of `copies`
   };
   using Candidates = std::map<RankName, Candidate>;
 
+  // `sizes` are by shard. Any that are left out take next to nothing.
   TargetChooser(const protocol::LedgerState& ledger, const Candidates& candidates,
-                uint32_t replicas);
+                uint32_t replicas, std::span<const wire::CopySize> sizes = {});
 
   // The first placement: each rank is primary of contiguous shards, whose backups are spread over
   // the others.
@@ -86,6 +88,7 @@ class TargetChooser {
     std::map<Id, Epoch> copies;  // that candidates already have
     bool back_on_one_host = false;
     double kept_bytes = 0;
+    wire::CopySize size;
   };
 
   Id id_of(const RankName& name) const;
@@ -126,7 +129,7 @@ class TargetChooser {
   std::vector<std::map<Id, int>> shares_;  // for each home, how many of its block each primary has
   std::vector<std::vector<int>> paired_hosts_;  // the sums of those, for each host
   std::map<ShardId, Holders> moves_;
-  std::vector<uint32_t> room_;  // for each rank, what is left of Candidate::room
+  std::vector<wire::CopyRoom> room_;  // for each rank, what is left of Candidate::room
   bool lacked_room_ = false;
   bool lacked_memory_ = false;
 };

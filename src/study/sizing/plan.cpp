@@ -23,9 +23,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// What a real flood's wet cells took, of the upper estimates for a binned field.
-constexpr double kUsualShareOfEstimate = 0.2;
-
 // In runs of a rank's share. While one of three ranks is dead, the others each keep 1.5 for each
 // run.
 constexpr double kHandoffRuns = 96;
@@ -126,15 +123,16 @@ double least_log_ratio(const Study& study) {
   return study.server.checkpoint_log_ratio > 0 ? study.server.checkpoint_log_ratio : kLeastLogRatio;
 }
 
-RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, double room) {
-  // Short logs make binned fields slow, and a rank shortens them anyway if its disk runs short.
-  const Needs needs = with_binned_share(study, at_most, kUsualShareOfEstimate);
+RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, double room,
+                      BinnedBytes binned) {
+  const Needs needs = with_binned_share(study, at_most, 0);
   const auto left_by = [&](double log_ratio) {
-    return kUsableDisk * room -
+    return kUsableDisk * room - binned.states * (1 + mean_log(log_ratio, kStaggers)) -
            shard_files_of_rank(study, without_overflow(needs), std::max(ranks - 1, 1u), log_ratio);
   };
   RankDisk disk{least_log_ratio(study), study.server.handoff_disk};
-  const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * needs.run / ranks);
+  const double share = needs.run / ranks + binned.run / study.server.replicas;
+  const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * share);
   // If the disk is short, handoffs and longer logs each get half of what can be spared.
   const double spare = std::max(left_by(disk.log_ratio), (1 - kUsableDisk) * room) / 2;
   disk.usual_handoffs = uint64_t(std::min({wanted, kFreeDiskForHandoffs * room, spare}));

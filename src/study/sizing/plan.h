@@ -56,15 +56,23 @@ Needs without_overflow(Needs needs);
 double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,
                            double log_ratio);
 
+// Of the binned fields in one rank's copies.
+struct BinnedBytes {
+  double states = 0;  // with those that it would inherit
+  double run = 0;     // what one run adds to their logs
+};
+
 // How a rank divides `room` bytes of disk, so that it can also take its part of a dead rank's
-// shards. What the study file says stands, even if it does not fit.
+// shards. What the study file says stands, even if it does not fit. Only the data can tell how
+// large binned fields are, so for those it goes by what the rank has measured.
 struct RankDisk {
   double log_ratio = 0;
   uint64_t handoffs = 0;
   uint64_t reserve = 0;         // for checkpoints and the ledger, should the disk run short
   uint64_t usual_handoffs = 0;  // had the study file not said
 };
-RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, double room);
+RankDisk disk_of_rank(const Study& study, const Needs& at_most, uint32_t ranks, double room,
+                      BinnedBytes binned = {});
 // What the study file says, or else the least that disk_of_rank() will choose.
 double least_log_ratio(const Study& study);
 

@@ -46,5 +46,98 @@ TEST(MeasuredDisk, ARepairEndsThoughItsDownloadsMustBeginAgain) {
   }
 }
 
+// Every run floods the first shard alone, which is then far larger than the reserve.
+Shape river_study(uint64_t seed) {
+  return {.seed = seed,
+          .runs = 400,
+          .shard_cells = 2048,
+          .river = true,
+          .binned = 1,
+          .error_in_units = {10},
+          .runs_worth_a_state = 16,
+          .disk_reserve = 20'000,
+          .checkpoint_log_ratio = 2};
+}
+
+uint64_t bytes_written(SimulatedStudy& study) {
+  uint64_t bytes = 0;
+  for (const auto& rank : study.status().ranks) bytes += rank.stats.bytes_written;
+  return bytes;
+}
+
+// Its largest checkpoint takes about 0.3 MB, and with the usual logs it would need four times that.
+TEST(MeasuredDisk, ABusyShardIsCountedWhileThereIsRoomTo) {
+  Shape shape = river_study(1);
+  shape.ranks = 2;
+  SimulatedStudy study(shape);
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = 950'000;
+  study.complete_runs(0, shape.runs);
+  EXPECT_THAT(study.query().manifest, testing::SizeIs(shape.runs));
+}
+
+TEST(MeasuredDisk, AStudyThatWaitsForRoomDoesNotCopyItsBusyShardOverAndOver) {
+  SimulatedStudy study(river_study(1));
+  study.complete_runs(0, 100);
+  uint64_t fullest = 0;
+  for (RankMachine& rank : study.ranks) fullest = std::max(fullest, rank.disk().used_bytes());
+  // The rank that lacks the river has room for half of it.
+  for (RankMachine& rank : study.ranks)
+    rank.disk().capacity = std::max(rank.disk().used_bytes(), fullest / 2);
+  study.world.run_for(6s);
+  Solver& solver = study.launch(100);
+  study.world.run_for(20s);
+  const uint64_t before = bytes_written(study);
+  study.world.run_for(60s);
+  EXPECT_LT(bytes_written(study) - before, fullest / 4);
+
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = UINT64_MAX;
+  EXPECT_TRUE(study.finish(solver).counted);
+  study.await_rest();
+}
+
+TEST(MeasuredDisk, NoLogIsCountedIntoACheckpointWhoseTableAloneIsLarger) {
+  Shape shape = river_study(1);
+  shape.runs = 256, shape.shards = 3, shape.scenarios = 256, shape.steps = 8;
+  shape.shard_cells = 16 * 1024, shape.ranks = shape.replicas = 1;
+  SimulatedStudy study(shape);
+  study.complete_runs(0, 8);
+  study.world.run_for(30s);  // an idle rank counts its logs
+  for (const std::string& name : study.ranks[0].disk().list())
+    EXPECT_FALSE(name.ends_with(".checkpoint") && !name.starts_with("shard-0-")) << name;
+}
+
+TEST(MeasuredDisk, SmallRunsAreHandedOffAfterOneThatWasTooLarge) {
+  Shape shape = river_study(1);
+  shape.river = false, shape.uneven = true, shape.error_in_units = {1e-4};
+  shape.handoff_bytes = 15'000;  // every fifth run has more than that in one shard
+  shape.rank_timeout = 1min;
+  SimulatedStudy study(shape);
+  study.complete_runs(1, 3);
+  for (const RunId run : {5, 6}) {
+    study.ranks[1].node().pause();
+    Solver& solver = study.launch(run);
+    study.world.run_for(3s);
+    EXPECT_EQ(solver.counted(), run == 6);
+    study.ranks[1].node().resume();
+    study.finish(solver);
+    study.await_rest();
+  }
+}
+
+TEST(MeasuredDisk, ABusyShardCanBeReadThoughNoDiskHasRoomForItsLateRecords) {
+  Shape shape = river_study(1);
+  shape.shards = 24, shape.record_bytes = 200'000;  // which is for 40 runs, or 5 in each primary
+  SimulatedStudy study(shape);
+  study.complete_runs(0, 2);
+  study.ranks[0].node().commit_disk_delay = 3s;
+  for (RankMachine& rank : study.ranks) rank.node().copy_delay = 20s;
+  study.ranks[0].disk().capacity = study.ranks[0].disk().used_bytes() + 15'000;
+  study.ranks[0].start();
+  study.complete_runs(2, 22);
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = rank.disk().used_bytes() + 15'000;
+  study.ranks[0].node().commit_disk_delay = {};
+  EXPECT_THAT(study.query().manifest, testing::SizeIs(22));
+}
+
 }  // namespace
 }  // namespace quorra::simulated

@@ -75,12 +75,10 @@ TEST_F(Moving, CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging) {
   hung.node().background_delay = kForEver;
   study.world.run_for(200ms);
   study.submit({protocol::Drain{study.ranks[0].name()}});
-  for (int change = 0; change < 2; ++change) {
-    study.world.run_for(20s);
-    study.leader()->start();
-  }
-  study.await(
-      "it to be called slow", [&] { return is_slow(study, hung); }, 15s);
+  const auto is_noticed = [&] { return is_slow(study, hung); };
+  ASSERT_FALSE(study.world.run_until(is_noticed, 20s)) << "no leader lasts long enough by itself";
+  study.leader()->start();
+  study.await("it to be called slow", is_noticed, 20s);
 }
 
 TEST_F(Moving, SourceThatHangsIsExchangedForAnother) {

@@ -24,18 +24,25 @@ TEST(DiskSpace, ASpareFileThatCouldNotBeRenewedIsRenewedTheNextTime) {
   }
 }
 
-TEST(DiskSpace, TheBudgetForHandoffsOfAStartOnAFullDiskGrowsOnceThereIsRoom) {
+TEST(DiskSpace, TheBudgetForHandoffsFollowsTheRanksPartOfTheDisk) {
   simulated::World world{1};
   simulated::SimulatedDisk disk{world};
   Volume volume{disk, 42, 1};
-  study::RankDisk shares;
-  const RankConfig config{.handoff_bytes = 10, .divide_disk = [&](double) { return shares; }};
+  const RankConfig config{
+      .handoff_bytes = 10, .ranks_on_disk = 3, .divide_disk = [](double room, auto) {
+        return study::RankDisk{.handoffs = uint64_t(room / 2)};
+      }};
   DiskSpace space(volume, config);
-  for (const auto& [share, budget] : {std::pair(0, 10), {500, 500}, {200, 500}}) {
-    shares.handoffs = share;
+  const auto budget = [&](uint64_t free, const DiskSpace::Use& use) {
+    disk.capacity = free;
     space.measure();
-    EXPECT_EQ(space.handoff_budget(), budget);
-  }
+    space.follow(use);
+    return space.handoff_budget();
+  };
+  EXPECT_EQ(budget(3000, {}), 500) << "after a start on a full disk";
+  EXPECT_EQ(budget(3000, {.ranks_on_disk = 1}), 1500) << "the others have disks of their own";
+  EXPECT_EQ(budget(1000, {.shards = 1500, .handoffs = 500}), 1500) << "its own files count";
+  EXPECT_EQ(budget(0, {.shards = 100, .handoffs = 500}), 500) << "it is never overspent";
 }
 
 }  // namespace

@@ -39,7 +39,10 @@ TEST(DiskOfRank, HandoffsOfBinnedFieldsMayHaveWhatTheShardsLeave) {
   const RankDisk disk = disk_of_rank(study, kBinned, 3, 1e12);
   EXPECT_EQ(disk.handoffs, 5e11);
   EXPECT_LT(disk.usual_handoffs, 1e10) << "or the rank would always be short of disk";
-  EXPECT_LT(disk_of_rank(study, kBinned, 3, 2e11).handoffs, 1e11);
+  EXPECT_EQ(disk_of_rank(study, kBinned, 3, 2e11, {1e10}).handoffs, 1e11) << "whatever was planned";
+  EXPECT_EQ(disk_of_rank(study, kBinned, 3, 2e11, {1e10}).log_ratio, kUsualLogRatio);
+  EXPECT_LT(disk_of_rank(study, kBinned, 3, 2e11, {8e10}).handoffs, 2e10);
+  EXPECT_LT(disk_of_rank(study, kBinned, 3, 2e11, {8e10}).log_ratio, kUsualLogRatio);
 
   const RankDisk estimated = disk_of_rank({}, kNeeds, kRanks, 1e12);
   EXPECT_EQ(estimated.handoffs, estimated.usual_handoffs);
