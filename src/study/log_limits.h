@@ -22,6 +22,9 @@ constexpr uint64_t kRunsWorthAState = 128;
 // of the time (journal/binned-write-path.md).
 constexpr uint32_t checkpoints_at_once(uint32_t threads) { return std::clamp(threads, 2u, 4u); }
 
+// Of several runs. A record is in memory whole, and gives the size of each section in 32 bits.
+constexpr uint64_t kMostRecordBytes = 512 << 20;
+
 // The most of a binned field's summaries that a count or a read takes together. A strip's summary
 // at one step cannot be divided, so a rank's threads take turns with those that are larger.
 constexpr uint64_t kSummaryBytesTogether = 8 << 20;

@@ -15,6 +15,9 @@ using Status = wire::Answer::Status;
 // Wide enough for any usual job at once: a rank holds on to the state that a Read names, whereas it
 // must replay its log for one that arrives two epochs later. The answers' bytes are budgeted apart.
 constexpr size_t kMostReads = 4096;
+// Each Read has its own copy of the weights, both here and on its rank. But a rank's threads must
+// not run out of them.
+constexpr size_t kMostBytesOfReads = 8 << 20, kFewestReads = 8;
 // Ranks that are drained one by one may hand a shard on many times during one pin.
 constexpr size_t kMostFormerHolders = 64;
 
@@ -75,6 +78,8 @@ void Gatherer::start(Job job) {
   const size_t parts = job.parts.size();
   Running& running = jobs_[id] = {std::move(job), parts, std::vector<Tries>(parts)};
   if (parts == 0) return end(id, std::nullopt);
+  const size_t bytes = encode(running.job.parts.front()).size();
+  running.most_sent = std::clamp(kMostBytesOfReads / bytes, kFewestReads, kMostReads);
   for (size_t part = 0; part < parts; ++part) begin_round(running, part);
   send_queued(id);
 }
@@ -98,7 +103,7 @@ void Gatherer::send_queued(uint64_t job) {
   if (!jobs_.contains(job)) return;
   Running& running = jobs_.at(job);
   for (auto& [address, window] : running.windows) {
-    while (!window.queued.empty() && window.sent < kMostReads) {
+    while (!window.queued.empty() && window.sent < running.most_sent) {
       const size_t part = window.queued.front();
       window.queued.pop_front();
       if (running.tries[part].taken) continue;

@@ -65,6 +65,7 @@ class Gatherer {
     Job job;
     size_t unanswered = 0;
     std::vector<Tries> tries;
+    size_t most_sent = 0;  // in each window
     std::map<Address, Window> windows;
     std::vector<size_t> resting;  // every holder has failed them, so they wait for the next tick
   };

@@ -66,7 +66,7 @@ struct ReadSources {
   Recipe recipe;
   std::shared_ptr<WatchedStrips> watched;  // where to keep what is counted from that
   std::vector<SegmentPtr> kept;
-  std::vector<RunId> manifest;
+  std::shared_ptr<const std::vector<RunId>> manifest;
 };
 
 struct FieldAnswer {

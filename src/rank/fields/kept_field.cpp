@@ -98,8 +98,8 @@ class KeptField final : public FieldArithmetic {
     // If all the maps are exact, the summary has been given no sources. It then answers as before
     // the first run, which only checks the question and lays out the answer.
     FieldAnswer answer = summary_->answer(for_summary(read), sources);
-    if (has_exact_maps(read))
-      make_maps_exact(owner_, read, sources.kept, sources.manifest, answer.payload.writable());
+    if (has_exact_maps(read) && sources.manifest)  // or else it has no cells here
+      make_maps_exact(owner_, read, sources.kept, *sources.manifest, answer.payload.writable());
     return answer;
   }
 

@@ -46,6 +46,17 @@ TEST(LargeRuns, SeveralThatFollowSmallOnesAreNotEvenFoldedIntoOneRecord) {
   EXPECT_EQ(folded, study.solvers.size() * study.layout.run_values({0, study.layout.shards()}));
 }
 
+TEST(LargeRuns, ThatAllFloodOneShardShareEpochsAsIfTheyWereSpread) {
+  Shape shape = large_runs();
+  shape.uneven = false, shape.river = true, shape.shards = 48;
+  shape.record_bytes = 32 * 30'000;  // for one of them in each of a rank's copies
+  SimulatedStudy study(shape);
+  study.complete_runs(0, 1);
+  for (RunId run = 1; run < 40; ++run) study.launch(run, {.steady = true});
+  study.await("every run", [&] { return std::ranges::all_of(study.solvers, &Solver::counted); });
+  EXPECT_LE(study.status().epoch, 10);
+}
+
 TEST(LargeRuns, OneForWhichTheRanksHaveNoMemoryHoldsUpNoOtherAndWaitsForMoreOfThem) {
   Shape shape = large_runs();
   shape.largest_run = 30'000;  // each rank is the primary of two shards

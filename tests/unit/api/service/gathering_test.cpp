@@ -107,6 +107,19 @@ struct Gathering : testing::Test {
   std::vector<http::Response> responses;
 };
 
+TEST_F(Gathering, ReadsWithManyWeightsGoOutAFewMegabytesAtATime) {
+  a.delay = 100ms;
+  const auto weighting = estimator::Weighting::of(std::vector(40'000, 1.0));
+  bool is_done = false;
+  gatherer.start({.parts = std::vector(200, wire::Read{.steps = {0}, .weighting = weighting}),
+                  .take = [](auto...) {},
+                  .done = [&](const auto& error) { is_done = !error; }});
+  world.run_for(90ms);
+  EXPECT_LT(a.reads * encode(weighting).size(), 10e6);
+  world.run_for(10s);
+  EXPECT_TRUE(is_done);
+}
+
 TEST_F(Gathering, BackupAnswersAtOnceForADeadPrimary) {
   a.node.kill();
   ask();
