@@ -20,6 +20,13 @@ The first version copied the archive's `warning` into each export. A map of one 
 | Pictures that are drawn at export | Not built. It would be a second drawing code, with no value under the pointer. |
 | A small page on the live page's surfaces, painter and figure | Chosen. `quorra view FILE` serves the same page, and gives each map when it is asked for. |
 
+At first that page had its own rules for what a cell is, and its own caption. They fell behind the live page's: see [the bug](bugs/a-saved-map-draws-the-greatest-change-like-none.md). It now makes the live page's frames, and only the source of the layers differs.
+
+| How a saved map gets each cell's kind | Verdict |
+|---|---|
+| Work it out in C++, and store a byte for each cell of each map | Not built. The rule would be written twice again, and the readout would still lack the bounds. |
+| Store the layers that the live page asks for, and let the same JavaScript decide | Chosen. An archive had them all but two, the share and the rate of the draws whose change is above 0. A page of one chosen map carries up to four others. |
+
 The modules go into the file as they are, in an import map of `data:` addresses, so the build needs no bundler. An import map does not reach a worker, so this page cuts its mesh on its own thread.
 All that comes from the user is deflated and in base 64, so no text of theirs is ever in the markup.
 

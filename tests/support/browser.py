@@ -129,6 +129,18 @@ class Browser:
         """Its left and right, and its top and bottom."""
         return self.script(_FIND_PLOT)
 
+    def words_in_picture(self) -> list[str]:
+        """Each text that *Save PNG* writes within the picture."""
+        return self.script(
+            """const pen = CanvasRenderingContext2D.prototype, write = pen.fillText, words = [];
+            pen.fillText = function (text) {
+              if (this.getTransform().f < this.canvas.height) words.push(text);
+            };
+            document.getElementById("save").click();
+            pen.fillText = write;
+            return words"""
+        )
+
     def errors(self) -> list[str]:
         """Since the last call. Requests that failed are not errors of the page."""
         entries = self.driver.get_log("browser")
@@ -160,9 +172,12 @@ class Browser:
         )
         self.settle()
 
-    def mouse(self, kind: str, x: float, y: float, **details: Any) -> None:
+    def pixel_at(self, x: float, y: float) -> dict[str, int]:
         (left, right), (top, bottom) = self.plot()
-        place = {"x": int(left + x * (right - left)), "y": int(bottom + y * (top - bottom))}
+        return {"x": int(left + x * (right - left)), "y": int(bottom + y * (top - bottom))}
+
+    def mouse(self, kind: str, x: float, y: float, **details: Any) -> None:
+        place = self.pixel_at(x, y)
         self.driver.execute_cdp_cmd("Input.dispatchMouseEvent", {"type": kind, **place, **details})
 
     def drag(self, start: tuple[float, float], end: tuple[float, float]) -> None:

@@ -56,7 +56,7 @@ def percentile(values: Any, which: float) -> Any:
 @pytest.fixture(scope="module")
 def archive(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     """Its study has been deleted. Beside it, `of_study` has the exports that the study gave."""
-    folder, home = tmp_path_factory.mktemp("archive"), tmp_path_factory.mktemp("study")
+    folder, home = tmp_path_factory.mktemp("archive"), tmp_path_factory.mktemp("archived")
     study = {
         "cells": CELLS,
         "steps": STEPS,
@@ -175,7 +175,7 @@ def assert_is_the_studys_page(page: Any) -> None:
     assert percentile(PEAK, 95).min() == -9999
     assert_shows(page, percentile(PEAK, 95))
     page.select("chosen", "peak_50.5_exceedance")
-    assert_shows(page, (PEAK > 50.5).mean(axis=0))
+    assert_shows(page, 100 * (PEAK > 50.5).mean(axis=0))
     page.select("chosen", "depth_max")
     page.enter("step", 2)
     assert f"{RUNS} runs" in page.caption and "t = 120 s" in page.caption

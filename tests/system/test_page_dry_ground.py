@@ -78,17 +78,6 @@ def colour_bar(page: Browser) -> list[float]:
     return [number(end) for end in page.script(ends)]
 
 
-def key(page: Browser) -> list[str]:
-    """The words that a saved figure has."""
-    return page.script(
-        """const pen = CanvasRenderingContext2D.prototype, write = pen.fillText, words = [];
-        pen.fillText = (text) => words.push(text);
-        document.getElementById("save").click();
-        pen.fillText = write;
-        return words"""
-    )
-
-
 @pytest.mark.parametrize("mark", MARKS)
 def test_dry_ground_is_never_a_level(make_cluster: MakeCluster, page: Browser, mark: str) -> None:
     cluster = begin(make_cluster, MARKS[mark])
@@ -96,7 +85,7 @@ def test_dry_ground_is_never_a_level(make_cluster: MakeCluster, page: Browser, m
 
     for view in "eta&quantity=percentile", "streamed", "eta", "eta&quantity=levelUpper":
         page.open(f"{link}&field={view}")
-        assert seen(page, DRY) == ("dry", SAND) and "dry" in key(page), view
+        assert seen(page, DRY) == ("dry", SAND) and "dry" in page.words_in_picture(), view
         assert seen(page, ZERO)[0] == "0 m" and at(page, ZERO).colour != SAND
         low, high = colour_bar(page)
         assert low == 0 and 100 < high <= 110 and 100 < at(page, WET).value < 103
@@ -104,7 +93,7 @@ def test_dry_ground_is_never_a_level(make_cluster: MakeCluster, page: Browser, m
     for view in "spread", "mean", "sd", "sensitivity", "mainInput", "unexplained":
         page.open(f"{link}&field=streamed&quantity={view}")
         assert (seen(page, DRY), seen(page, SHORE)) == (("dry", SAND), ("partly dry", BROWN)), view
-        assert "partly dry" in key(page) and np.abs(colour_bar(page)).max() <= 256
+        assert "partly dry" in page.words_in_picture() and np.abs(colour_bar(page)).max() <= 256
 
     for view in "streamed&quantity=error", "eta&quantity=samplingError":
         page.open(f"{link}&field={view}")
@@ -155,7 +144,7 @@ def test_a_cell_that_only_one_design_wets_has_a_colour_and_a_key(
         assert "dry in new, and wet in old" in at(page, PROTECTED).text
         assert seen(page, DRY) == ("dry", SAND)
         assert (at(page, WET).value, at(page, ZERO).value) == (0.25, 0)
-        assert {"dry", "newly wet", "newly dry"} <= set(key(page))
+        assert {"dry", "newly wet", "newly dry"} <= set(page.words_in_picture())
 
 
 @pytest.mark.parametrize("mark", ["low", "high, ranked low", "high"])

@@ -38,6 +38,14 @@ function firstView(field, surfaces) {
   return { cell: field.gauges[0] ?? null, axis: normals[0] ?? null, tilt: hollow ? 35 : 0 };
 }
 
+export function firstField(fields) {
+  const plain = fields.find(({ place, derived }) => place === "mesh" && !derived);
+  // A total has no map to show.
+  const withRates = fields.filter(({ periods, cells }) => periods.length > 0 && cells > 1);
+  const highs = withRates.filter((one) => !one.low_is_worse);
+  return highs.find(isDepth) ?? highs[0] ?? withRates[0] ?? plain ?? fields[0];
+}
+
 // `surfaces` has one for the name of each place.
 export function firstChoice(study, surfaces) {
   const given = new URLSearchParams(location.hash.slice(1));
@@ -48,13 +56,8 @@ export function firstChoice(study, surfaces) {
   const below = (end) => (value) => Number.isInteger(value) && value >= 0 && value < end;
   const statistics = statisticsOf(study);
   const within = (low, high) => (value) => value >= low && value <= high;
-  const plain = study.fields.find(({ place, derived }) => place === "mesh" && !derived);
-  // A total has no map to show.
-  const withRates = study.fields.filter(({ periods, cells }) => periods.length > 0 && cells > 1);
-  const highs = withRates.filter((one) => !one.low_is_worse);
-  const rated = highs.find(isDepth) ?? highs[0] ?? withRates[0];
   const { sets, return_periods: periods } = study.weighting;
-  const field = fieldNamed(study, given.get("field")) ?? rated ?? plain ?? study.fields[0];
+  const field = fieldNamed(study, given.get("field")) ?? firstField(study.fields);
   const view = firstView(field, surfaces);
   const held = number("held", null, below(Infinity));
   return {
@@ -81,6 +84,7 @@ export function firstChoice(study, surfaces) {
     cutoff: number("cutoff", null, within(0, Infinity)), // up to which a cell is dry; null for the field's usual one
     low: number("low", null), // the ends of the colour bar; null for automatic
     high: number("high", null),
+    bar: given.get("bar")?.split("_").map(Number) ?? null, // the sender's automatic ends: see data/colour_range.js
     // Where the camera begins: see map/camera.js.
     view: { zoom: number("zoom", 1), across: number("across", 0), up: number("up", 0) },
     reference: number("reference", null, below(Infinity)), // the epoch to compare with

@@ -83,6 +83,7 @@ function connectPlayer(page) {
   let timer = null;
   let due = 0;
   const tick = () => {
+    if (page.field.steps === 1) return toggle(); // its button is hidden
     if (!page.loader.settled || document.hidden || performance.now() < due) return;
     due = performance.now() + 1000 / STEPS_PER_SECOND;
     advance(1);

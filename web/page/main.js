@@ -6,6 +6,7 @@ import { fieldNamed } from "./data/fields.js";
 import { FrameLoader } from "./data/frame_loader.js";
 import { Frames } from "./data/frames.js";
 import { History, isExpiry } from "./data/history.js";
+import { Manifests } from "./data/manifests.js";
 import { Monitor } from "./data/monitor.js";
 import { QUANTITIES } from "./data/quantities.js";
 import { sleep } from "./data/sleep.js";
@@ -45,7 +46,7 @@ class Page {
     await this.#insist(() => this.#openStudy());
     this.notice = "";
     this.choice = firstChoice(this.study, this.surfaces);
-    this.#frames = new Frames(this.#api, this.study);
+    this.#frames = new Frames(this.#api, this.study, { manifests: new Manifests(this.#api) });
     this.#map = new MapView(this.study, {
       onMoved: () => this.loader.refresh(),
       onPicked: ({ cell, step = this.choice.step }) => this.choose({ cell, step }),
@@ -97,7 +98,8 @@ class Page {
   }
 
   #record() {
-    recordInAddress({ ...this.choice, view: this.#map.placeFor(this.choice) });
+    const bar = this.frame?.bar?.join("_") ?? null;
+    recordInAddress({ ...this.choice, bar, view: this.#map.placeFor(this.choice) });
   }
 
   #followStatus() {
@@ -167,7 +169,7 @@ class Page {
     const view = this.#map.viewOf(plane, choice);
     try {
       const [frame] = await Promise.all([
-        this.#frames.load(choice, plane, view, newest, signal),
+        this.#frames.load(choice, QUANTITIES[choice.quantity], plane, view, newest, signal),
         this.frame?.epoch !== newest.epoch && this.#reloadIfRevised(),
       ]);
       this.#show(frame);

@@ -104,6 +104,7 @@ export function placeOn({ name, units, spacing }, place) {
 // Empty for a field that has one step and no time, such as a peak.
 export function describeStep(field, step) {
   const time = timeAxis(field);
+  if (!field.time && "only_step" in field) return placeOn(time, field.only_step); // a saved page's
   return field.time || field.steps > 1 ? placeOn(time, middleOf(time, step)) : "";
 }
 

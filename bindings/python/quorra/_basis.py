@@ -4,12 +4,20 @@ from __future__ import annotations
 
 from typing import Callable
 
-from quorra._variables import CHANGES, FROM_BELOW, MOMENTS, RATES, SENSITIVITY, VARIABLES
+from quorra._variables import (
+    CHANGES,
+    DIRECTIONS,
+    FROM_BELOW,
+    MOMENTS,
+    RATES,
+    SENSITIVITY,
+    VARIABLES,
+)
 from quorra.errors import Expired
 
 Basis = dict[str, str]  # as in docs/reference/http-api.md
 
-_MAPS = [*VARIABLES, *MOMENTS, *SENSITIVITY, *RATES, *CHANGES, *FROM_BELOW.values()]
+_MAPS = [*VARIABLES, *MOMENTS, *SENSITIVITY, *RATES, *CHANGES, *DIRECTIONS, *FROM_BELOW.values()]
 _SUFFIXES = {one[0] for one in _MAPS} | {"_values", "_at_gauges", "_values_at_gauges"}
 _CHANGED = {
     "study": "the study has been restored or replaced since this dataset was opened",

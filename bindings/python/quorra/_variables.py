@@ -85,6 +85,8 @@ RATES = [
         for end in ("lower", "upper")
     ),
     ("_rate", "rate", "estimate", "annual rate at which {} is above the threshold"),
+    ("_rate_lower", "rate", "lower", "lower bound on the annual rate of {}"),
+    ("_rate_upper", "rate", "upper", "upper bound on the annual rate of {}, with the missing runs"),
 ]
 CHANGES = [
     ("_change", "percentile", "estimate", "percentile of the change of {} from {}"),
@@ -96,6 +98,21 @@ CHANGES = [
         "the most that missing draws could make the return level of the change of {} from {}",
     ),
 ]
+# A change from or to dry ground is NaN. These tell its direction.
+DIRECTIONS = [
+    (
+        "_change_above_zero",
+        "exceed:0",
+        "estimate",
+        "share of the draws in which the change of {} from {} is above 0",
+    ),
+    (
+        "_change_rate_at_zero",
+        "rate:0",
+        "estimate",
+        "annual rate at which the change of {} from {} is above 0",
+    ),
+]
 # What takes the place of some of those, in a field whose low values are the worse.
 FROM_BELOW = {
     "_level_upper": (
@@ -105,6 +122,12 @@ FROM_BELOW = {
         "the least that missing runs could make the return level of {}",
     ),
     "_rate": ("_rate", "rate", "estimate", "annual rate at which {} is at most the threshold"),
+    "_change_rate_at_zero": (
+        "_change_rate_at_zero",
+        "rate:0",
+        "estimate",
+        "annual rate at which the change of {} from {} is at most 0",
+    ),
     "_change_level_upper": (
         "_change_level_lower",
         "level",

@@ -4,6 +4,9 @@
 
 namespace quorra::api {
 
+constexpr const char* kPlaneNames[] = {"estimate",         "lower",           "upper", "rank_error",
+                                       "confidence_lower", "confidence_upper"};
+
 // What a block of maps asks the API for: only the statistics and planes that the file has.
 struct Layers {
   struct Map {
@@ -13,8 +16,6 @@ struct Layers {
   };
 
   Layers(const Contents& contents, const Block& block) {
-    constexpr const char* kPlaneNames[] = {
-        "estimate", "lower", "upper", "rank_error", "confidence_lower", "confidence_upper"};
     const study::FieldSpec& field = block.field;
     for (const Variable& variable : kVariables) {
       if (variable.of_change != block.of_change || variable.of_saltelli) continue;
@@ -22,11 +23,11 @@ struct Layers {
       for (size_t i = 0; i < count; ++i) {
         const size_t index = block.split * count + i;
         if (!is_chosen(contents, flat_name(contents, field, variable, index))) continue;
-        const std::string statistic = std::string(about(variable.kind).name) +
-                                      contents.argument_text(field, variable.kind, i);
+        const std::string statistic = contents.statistic_name(field, variable, i);
         if (std::ranges::count(statistics, statistic) == 0)
           question.statistics.push_back(
-              {variable.kind, contents.arguments(field, variable.kind)[i]});
+              {variable.kind,
+               variable.is_at_zero() ? 0 : contents.arguments(field, variable.kind)[i]});
         if (std::ranges::count(question.planes, variable.plane) == 0)
           question.planes.push_back(variable.plane);
         maps.push_back({variable, index, place_among(statistics, statistic),

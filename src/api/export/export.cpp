@@ -126,9 +126,10 @@ Contents plan_from(const Archive& archive, const WindowedStudy& part,
         "the archive lacks its mesh, which could not be read when it was written.\n  Export it "
         "again from its study.");
   };
-  Contents contents = plan_contents({archive.study(), archive.layout(), mesh, false, false,
-                                     archive.names_runs(), archive.has_total_indices()},
-                                    part, options, format_of(options));
+  Contents contents =
+      plan_contents({archive.study(), archive.layout(), mesh, false, false, archive.names_runs(),
+                     archive.has_total_indices(), std::bind_front(&Archive::lacks, &archive)},
+                    part, options, format_of(options));
   contents.saved_windows = archive.windows();
   archive.complete(contents);
   return contents;

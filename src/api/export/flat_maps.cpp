@@ -35,9 +35,13 @@ std::string flat_name(const Contents& contents, const study::FieldSpec& field,
   return field.name + labels_at(contents.axes(field, variable), index) + variable.suffix;
 }
 
-bool is_chosen(const Contents& contents, const std::string& name) {
+bool matches_any(const std::vector<std::string>& patterns, const std::string& name) {
   const auto names_it = [&](const std::string& pattern) { return matches(pattern, name); };
-  return contents.only_maps.empty() || std::ranges::any_of(contents.only_maps, names_it);
+  return patterns.empty() || std::ranges::any_of(patterns, names_it);
+}
+
+bool is_chosen(const Contents& contents, const std::string& name) {
+  return matches_any(contents.only_maps, name);
 }
 
 std::vector<FlatMap> flat_maps(const Contents& contents) {

@@ -45,6 +45,8 @@ std::vector<Arrows> arrows_in(const Contents& contents);
 // Leaves only the maps whose names match one of these shell patterns, if there are any, and their
 // fields. Throws UserError if a pattern matches none, or two maps have one name.
 void choose_maps(Contents& contents, const std::vector<std::string>& patterns);
+bool matches_any(const std::vector<std::string>& patterns,
+                 const std::string& name);  // or none is given
 bool is_chosen(const Contents& contents, const std::string& name);
 
 // Leaves only the fields that can share a file with the first one on the study's own place, or else

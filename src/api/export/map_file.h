@@ -7,6 +7,7 @@
 #include <memory>
 #include <numeric>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "api/export/export.h"
@@ -15,6 +16,7 @@
 #include "estimator/questions.h"
 #include "estimator/weighting.h"
 #include "study/caveats.h"
+#include "study/dry_value.h"
 #include "study/footprint.h"
 #include "study/mesh/mesh.h"
 #include "study/sampling/table.h"
@@ -35,8 +37,10 @@ struct Variable {
   std::string long_name(const study::FieldSpec& field) const {
     return fmt::format(fmt::runtime(meaning), field.name, field.compare_with);
   }
+  // A change from or to dry ground is NaN. These maps, whose threshold is 0, tell its direction.
+  bool is_at_zero() const { return of_change && has_threshold(kind); }
   // The name of that axis, or null.
-  const char* axis() const { return about(kind).argument; }
+  const char* axis() const { return is_at_zero() ? nullptr : about(kind).argument; }
   std::string units(const study::FieldSpec& field) const {
     const bool in_ranks =
         plane == estimator::Plane::kRankErrorBound && about(kind).needs == estimator::Option::kNone;
@@ -122,6 +126,10 @@ constexpr Variable kVariables[] = {
      "annual rate at which {} is above the threshold", false, estimator::Side::kHigh},
     {"_rate", estimator::Statistic::Kind::kRate, estimator::Plane::kEstimate,
      "annual rate at which {} is at most the threshold", false, estimator::Side::kLow},
+    {"_rate_lower", estimator::Statistic::Kind::kRate, estimator::Plane::kLower,
+     "lower bound on the annual rate of {}"},
+    {"_rate_upper", estimator::Statistic::Kind::kRate, estimator::Plane::kUpper,
+     "upper bound on the annual rate of {}, with the missing runs"},
     {"_change", estimator::Statistic::Kind::kPercentile, estimator::Plane::kEstimate,
      "percentile of the change of {} from {}", true},
     {"_change_level", estimator::Statistic::Kind::kLevel, estimator::Plane::kEstimate,
@@ -132,7 +140,18 @@ constexpr Variable kVariables[] = {
     {"_change_level_lower", estimator::Statistic::Kind::kLevel, estimator::Plane::kLower,
      "the least that missing draws could make the return level of the change of {} from {}", true,
      estimator::Side::kLow},
+    {"_change_above_zero", estimator::Statistic::Kind::kExceedance, estimator::Plane::kEstimate,
+     "share of the draws in which the change of {} from {} is above 0", true},
+    {"_change_rate_at_zero", estimator::Statistic::Kind::kRate, estimator::Plane::kEstimate,
+     "annual rate at which the change of {} from {} is above 0", true, estimator::Side::kHigh},
+    {"_change_rate_at_zero", estimator::Statistic::Kind::kRate, estimator::Plane::kEstimate,
+     "annual rate at which the change of {} from {} is at most 0", true, estimator::Side::kLow},
 };
+
+// A file goes without one of these if a field has its name, or if it is made from an archive of
+// release 0.6.0, which has none.
+constexpr const char* kOptionalSuffixes[] = {"_rate_lower", "_rate_upper", "_change_above_zero",
+                                             "_change_rate_at_zero"};
 
 // A dimension of a variable, other than its steps and cells.
 struct Axis {
@@ -188,8 +207,9 @@ struct Contents {
   std::optional<uint32_t> only_step;  // of the fields that have several, which are cut down to it
   std::map<std::string, std::vector<double>>
       at_gauges;                       // by field: [split][percentile][step][gauge]
-  std::vector<std::string> only_maps;  // as in ExportOptions
-  bool gauge_values = false;           // whether it has each run's
+  std::vector<std::string> only_maps;  // as in ExportOptions, and those that a page draws them with
+  std::set<std::pair<std::string, std::string>> left_out;  // fields, and kOptionalSuffixes
+  bool gauge_values = false;                               // whether it has each run's
   // Empty unless the study has weights, or has withdrawn runs. The last two need weights.
   std::vector<Axis> weight_axes;
   std::vector<double> run_weights;                   // [place along those][run's row]
@@ -256,6 +276,12 @@ struct Contents {
     if (kind == estimator::Statistic::Kind::kSensitivity) return field.inputs[index].name;
     return about(kind).argument ? fmt::format("{}", arguments(field, kind)[index]) : "";
   }
+  // That of the variable's map with this place along its own axis, as the API names it.
+  std::string statistic_name(const study::Field& field, const Variable& variable,
+                             size_t index) const {
+    return std::string(about(variable.kind).name) +
+           (variable.is_at_zero() ? "0" : argument_text(field, variable.kind, index));
+  }
   size_t count(const study::Field& field, estimator::Statistic::Kind kind) const {
     return arguments(field, kind).size();
   }
@@ -302,7 +328,13 @@ struct Contents {
       return 0;
     if (variable.of_change && field.compare_with.empty()) return 0;
     if (variable.side && (variable.side == estimator::Side::kLow) != field.low_is_worse) return 0;
-    return count(field, variable.kind) > 0 ? places_in(axes(field, variable)) : 0;
+    if (left_out.contains({field.name, variable.suffix})) return 0;
+    const bool has_it = variable.is_at_zero()
+                            ? study::Absence(layout, field).mark &&
+                                  (variable.kind != estimator::Statistic::Kind::kRate ||
+                                   study.weights.give_rates_to(field.name))
+                            : count(field, variable.kind) > 0;
+    return has_it ? places_in(axes(field, variable)) : 0;
   }
   // Whether runs leave most cells dry, so that a file is worth compressing.
   bool has_footprints() const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/export/flat_maps.h"
+#include "api/export/saved_page.h"
 
 namespace quorra::api {
 namespace {
@@ -83,6 +84,11 @@ Contents plan_contents(const MapSource& source, const WindowedStudy& part,
   for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
     field.sampling_error |= options.sampling_error;
+    for (const char* suffix : kOptionalSuffixes) {
+      const std::string name = field.name + suffix;
+      if (source.lacks(name) || std::ranges::count(study.fields, name, &study::Field::name) > 0)
+        contents.left_out.emplace(field.name, suffix);
+    }
     // A file has the dry values too, for which no disk was planned. So only a named one has many.
     constexpr double kMostUnaskedBytes = 10e9;
     const double values = double(study.place_of(field).cells) * field.steps * study.runs.count;
@@ -95,6 +101,7 @@ Contents plan_contents(const MapSource& source, const WindowedStudy& part,
   contents.gauge_values &= !answer;
   if (!format.has_maps() && !answer) keep_fields_with_gauges(contents);
   if (format.flat) choose_maps(contents, options.maps);
+  if (format.create == create_html) choose_maps_to_draw_with(contents);
   for (study::FieldSpec& field : contents.fields) {
     if (options.step) cut_down_to_step(field, *options.step);
   }

@@ -12,6 +12,7 @@ struct MapSource {
   const study::Layout& layout;
   std::function<std::optional<study::Mesh>(uint32_t place, bool needed)> mesh;
   bool is_answer = false, is_for_maps_file = false, names_runs = false, has_total_indices = false;
+  std::function<bool(const std::string& variable)> lacks = [](const std::string&) { return false; };
 };
 
 // Those with these names, or all if there are no names. Throws UserError for an unknown one.

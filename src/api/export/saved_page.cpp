@@ -4,11 +4,13 @@
 
 #include <regex>
 
+#include "api/export/block_layers.h"
 #include "api/export/checked_chunks.h"
 #include "api/export/draft.h"
 #include "api/export/whole_maps.h"
 #include "api/service/descriptions.h"
 #include "api/service/page.h"
+#include "api/service/weights.h"
 #include "platform/os/base64.h"
 #include "platform/os/descriptor_limit.h"
 
@@ -40,31 +42,81 @@ void add_module(const std::filesystem::path& path, Json& imports) {
   imports[name] = "data:text/javascript;base64," + to_base64(text + rest);
 }
 
-Json map_json(const Contents& contents, const FlatMap& map) {
+// A map's place along Contents::splits(), and along its variable's own axis.
+std::pair<size_t, size_t> places_of(const Contents& contents, const FlatMap& map) {
+  const size_t each =
+      contents.count(map.field, map.variable) / places_in(contents.splits(map.field));
+  return {map.index / each, map.index % each};
+}
+
+// Whether web/page/data/quantities.js asks for `other`, of the same runs, in order to draw `map`.
+bool is_drawn_with(const Variable& map, const Variable& other, bool has_same_argument) {
+  using enum estimator::Statistic::Kind;
+  const bool is_extreme = other.kind == kMinimum || other.kind == kMaximum;
+  if (map.of_change && !map.is_at_zero())
+    return is_extreme || (other.is_at_zero() && (other.kind == kRate) == (map.kind == kLevel));
+  const bool is_its_bound = other.kind == map.kind && has_same_argument &&
+                            other.of_change == map.of_change && !is_confidence(other.plane);
+  if (map.kind == kPercentile)
+    return is_its_bound && map.plane == estimator::Plane::kRankErrorBound;
+  if (map.kind == kLevel || map.kind == kMinimum || map.kind == kMaximum) return false;
+  return is_extreme || is_its_bound ||
+         (other.kind == kUnexplained && about(map.kind).needs == about(other.kind).needs);
+}
+
+// What /v1/maps says of the runs and the weights that are behind such maps.
+Json answer_json(const Contents& contents, const study::FieldSpec& field, size_t split,
+                 bool of_change) {
   const estimator::Scenarios& scenarios = contents.scenarios();
-  const std::vector<Axis> splits = contents.splits(map.field);
-  const size_t split = map.index * places_in(splits) / contents.count(map.field, map.variable);
-  const uint32_t scenario = split * scenarios.count() / places_in(splits);
   const study::Weights& weights = contents.study.weights;
-  const bool is_weighted = weights.apply_to(map.field.name);
+  const std::vector<RunId>& runs = contents.runs.ids();
+  std::optional<uint32_t> baseline;
+  if (of_change)
+    baseline = std::ranges::find(scenarios.names, field.compare_with) - scenarios.names.begin();
+  const ScenarioChoice scenario(
+      scenarios, split * scenarios.count() / places_in(contents.splits(field)), baseline);
+  const bool is_weighted = weights.apply_to(field.name);
   const bool is_kept =
-      std::ranges::find(contents.study.fields, map.field.name, &study::Field::name)->keep_values;
-  size_t runs = 0;
-  for (size_t row = split * contents.manifest.size(); const RunId run : contents.runs.ids()) {
-    runs += is_weighted ? contents.run_weights.at(row++) > 0
-                        : scenarios.of(run) == scenario && !(is_kept && weights.withdraw(run));
+      std::ranges::find(contents.study.fields, field.name, &study::Field::name)->keep_values;
+  const std::vector<double> is_used = weigh(weights, {}, runs, scenario).counted;
+  std::vector<RunId> without_weight;
+  double unpaired = 0;
+  for (size_t row = 0; row < runs.size(); ++row) {
+    if (!scenario.has(runs[row]) || !is_kept) continue;
+    const double weight = is_weighted ? contents.run_weights.at(split * runs.size() + row) : 1;
+    if (is_used[row] == 0) unpaired += weight;
+    if (is_used[row] == 0 || weight == 0) without_weight.push_back(runs[row]);
   }
-  return {{"name", map.name},
-          {"meaning", map.meaning},
-          {"field", map.field.name},
-          {"units", map.variable.units(map.field)},
-          {"statistic", about(map.variable.kind).name},
-          {"is_unitless", about(map.variable.kind).unitless},
-          {"plane", map.variable.plane},
-          {"of_change", map.variable.of_change},
-          {"scenario", scenarios.count() > 1 ? Json(scenarios.names[scenario]) : Json()},
-          {"weights", is_weighted ? Json(weights.sets[split % weights.sets.size()]) : Json()},
-          {"runs", runs}};
+  Json answer = {{"epoch", contents.epoch},
+                 {"scenario_runs", scenarios.runs_of(scenario.index(), runs).size()},
+                 {"runs_without_weight", without_weight}};
+  if (scenarios.count() > 1) answer["scenario"] = scenarios.names[scenario.index()];
+  if (of_change) answer["compare_with"] = field.compare_with;
+  if (!is_weighted) return answer;
+  answer.update({{"weights", weights.sets[split % weights.sets.size()]},
+                 {"counted_rate", contents.counted_rates.at(split) - unpaired},
+                 {"missing_rate", contents.missing_rates.at(split) + unpaired}});
+  return answer;
+}
+
+void describe_maps(const Contents& contents, Json& description) {
+  for (const FlatMap& map : flat_maps(contents)) {
+    const Variable& variable = map.variable;
+    const auto [split, argument] = places_of(contents, map);
+    const std::string answer = fmt::format("{}/{}/{}", map.field.name, split, variable.of_change);
+    if (Json& about = description["answers"][answer]; about.is_null())
+      about = answer_json(contents, map.field, split, variable.of_change);
+    description["maps"].push_back(
+        {{"name", map.name},
+         {"meaning", map.meaning},
+         {"field", map.field.name},
+         {"statistic", contents.statistic_name(map.field, variable, argument)},
+         {"plane", kPlaneNames[size_t(variable.plane)]},
+         {"split", split},
+         {"of_change", variable.of_change},
+         {"answer", answer},
+         {"offered", matches_any(contents.options.maps, map.name)}});
+  }
 }
 
 class HtmlFile final : public WholeMaps {
@@ -99,6 +151,24 @@ class HtmlFile final : public WholeMaps {
 
 }  // namespace
 
+void choose_maps_to_draw_with(Contents& contents) {
+  const std::vector<FlatMap> chosen = flat_maps(contents);
+  std::vector<std::string> patterns = std::exchange(contents.only_maps, {});
+  if (patterns.empty()) return;
+  for (const FlatMap& other : flat_maps(contents)) {
+    const auto [split, argument] = places_of(contents, other);
+    const auto needs_it = [&, split = split, argument = argument](const FlatMap& map) {
+      if (&map.field != &other.field) return false;
+      const auto own = places_of(contents, map);
+      return own.first == split &&
+             is_drawn_with(map.variable, other.variable, own.second == argument);
+    };
+    if (!matches_any(patterns, other.name) && std::ranges::any_of(chosen, needs_it))
+      patterns.push_back(other.name);
+  }
+  contents.only_maps = patterns;
+}
+
 std::string saved_page(const Contents& contents) {
   const study::Study& study = contents.study;
   Json description = {
@@ -120,10 +190,19 @@ std::string saved_page(const Contents& contents) {
           packed_element(fmt::format("mesh/{}", description["places"].size() - 1),
                          framed_mesh(*place.mesh, contents.meshes[index].value_or(study::Mesh())));
   }
-  for (const study::FieldSpec& field : contents.fields)
-    description["fields"].push_back(field_json(study, contents.layout, field));
-  for (const FlatMap& map : flat_maps(contents))
-    description["maps"].push_back(map_json(contents, map));
+  for (const study::FieldSpec& field : contents.fields) {
+    Json& about = description["fields"].emplace_back(field_json(study, contents.layout, field));
+    const auto whole = std::ranges::find(study.fields, field.name, &study::Field::name);
+    about["keep_values"] = whole->keep_values;  // whether the study did, and not the page
+    if (contents.steps_skipped(field) > 0 || whole->steps > field.steps)
+      about["only_step"] = contents.steps_skipped(field);
+  }
+  const estimator::Scenarios& scenarios = contents.scenarios();
+  description["scenarios"] = scenarios.names;
+  for (uint32_t index = 0; index < scenarios.count(); ++index)
+    description["runs_by_scenario"].push_back(scenarios.runs_of(index, contents.runs.ids()));
+  description["weighting"] = weighting_json(study.weights, {});
+  describe_maps(contents, description);
   Json imports = Json::object();
   add_module("/saved/main.js", imports);
   return fmt::format(

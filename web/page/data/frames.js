@@ -4,12 +4,11 @@ import { paint } from "../map/paint.js";
 import { levelsAt } from "../panels/hazard.js";
 import { momentsAt } from "../panels/sensitivity.js";
 import { evaluate } from "./cell_values.js";
+import { ColourRange } from "./colour_range.js";
 import { EpochReader } from "./epoch_reader.js";
 import { fieldNamed, hasDryMark, nounOf, usualCutoff } from "./fields.js";
-import { Manifests } from "./manifests.js";
-import { QUANTITIES } from "./quantities.js";
 import { nameCommonestRuns } from "./run_names.js";
-import { extremes, limited, pick } from "./scales.js";
+import { limited, pick } from "./scales.js";
 import { describeWeights, runsChosen, runsIn } from "./weights.js";
 
 const SAMPLED_CELLS = 8192;
@@ -17,6 +16,7 @@ const SAMPLED_STEPS = 12;
 // A field with an absolute error is read in strips of cells, so each scattered cell costs a strip.
 const STRIP_CELLS = 1024;
 const SAMPLED_STRIPS = 128;
+const SAVED_CELLS_FOR_STRIPS = 200_000; // a saved map has no strips
 const isCostlyToSample = ({ absolute_error: error, cells }) =>
   error > 0 && cells > SAMPLED_STRIPS * STRIP_CELLS;
 
@@ -28,25 +28,27 @@ export class Frames {
   #earlier;
   #failed = 0;
   #manifests;
-  #automatic = {}; // the colour bar's range, and what it was chosen for
+  #isSaved;
+  #automatic = new ColourRange();
 
-  constructor(api, study) {
+  // `api` and `manifests` are those of api.js and manifests.js, or a saved page's stand-ins.
+  constructor(api, study, { manifests, isSaved = false }) {
     this.#api = api;
     this.#study = study;
     this.#current = new EpochReader(api);
     this.#earlier = new EpochReader(api);
-    this.#manifests = new Manifests(api);
+    this.#manifests = manifests;
+    this.#isSaved = isSaved;
   }
 
   // `view` is the camera's. `newest` is the status's {epoch, committed, runs}.
-  async load(choice, plane, view, newest, signal) {
+  async load(choice, quantity, plane, view, newest, signal) {
     const { held } = choice;
     // A run that fails begins no epoch, but widens the confidence intervals.
     const { failed } = newest.runs;
     if (failed > this.#failed) this.#current = new EpochReader(this.#api);
     this.#failed = failed;
     const field = fieldNamed(this.#study, choice.field);
-    const quantity = QUANTITIES[choice.quantity];
     const patches = await plane.patches(view);
     const ask = (selection) => ({
       field: field.name,
@@ -58,13 +60,14 @@ export class Frames {
 
     // The range is chosen for all timesteps, and again only when the manifest is a tenth longer.
     const growth = held ?? Math.floor(Math.log(newest.committed) / Math.log(1.1));
-    const purpose = JSON.stringify([ask(), choice.quantity, choice.reference, growth]);
-    const rescaling = purpose !== this.#automatic.purpose || this.#automatic.runs === 0;
+    const { digest } = this.#study.weighting;
+    const purpose = JSON.stringify([ask(), choice.quantity, choice.reference, growth, digest]);
+    const rescaling = !this.#automatic.serves(purpose, choice);
     if (rescaling) maps.push(ask(this.#sample(field)));
 
     const isGauge = field.gauges.includes(choice.cell);
     const [{ now, also, earlier, series, moments, levels }] = await Promise.all([
-      this.#read(maps, field, choice, newest, signal),
+      this.#read(maps, field, quantity, choice, newest, signal),
       isGauge && held === null && this.#exactAt(choice, newest.epoch, {}, signal),
     ]);
     const { epoch } = now[0];
@@ -83,17 +86,22 @@ export class Frames {
         context,
       );
     });
-    if (rescaling) {
-      // So few cells may miss all the water, so what is on screen counts as well.
-      const seen = [readings.pop(), ...(isCostlyToSample(field) ? readings.slice(-1) : [])];
-      const ends = seen.map(({ values, apart }) => extremes(values.filter((_, i) => !apart[i])));
-      const range = quantity.range(...extremes(Float64Array.from(ends.flat())));
-      this.#automatic = { purpose, runs, range };
-    }
+    const sample = rescaling && readings.pop();
+    // So few cells may miss all the water, so what is on screen counts as well.
+    const onScreen = isCostlyToSample(field) && !this.#isSaved ? readings.slice(-1) : [];
+    if (rescaling)
+      this.#automatic.choose(
+        runs > 0 ? purpose : null,
+        quantity,
+        [sample, ...onScreen],
+        choice.step,
+      );
+    else if (onScreen.length > 0) this.#automatic.widen(quantity, onScreen[0], choice.step);
+    const { ends, bar } = this.#automatic;
 
     const { units } = field;
     const scale = {
-      range: quantity.names ? this.#automatic.range : limited(this.#automatic.range, choice),
+      range: quantity.names ? ends : limited(ends, choice),
       names: quantity.ofRuns ? nameCommonestRuns(readings) : quantity.names?.(field),
       name: quantity.legend ?? field.name,
       palette: quantity.palette(field),
@@ -104,7 +112,7 @@ export class Frames {
     const title = quantity.title(choice, units, earlier[0], field);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
     const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
-    const weights = now[0].weights_digest ?? this.#study.weighting.digest;
+    const weights = now[0].weights_digest ?? digest;
     const reweighted = held !== null && field.keep_values && choice.heldWeights !== weights;
     const caveat = [
       describeWeights(now[0], field, counted),
@@ -123,6 +131,8 @@ export class Frames {
       plane,
       title,
       caveat,
+      warning: now[0].warning ?? "",
+      bar,
       hazard,
       failed,
       leftOut,
@@ -157,8 +167,7 @@ export class Frames {
     return this.#gauge.exact;
   }
 
-  async #read(maps, field, choice, newest, signal) {
-    const { compares, askAlso } = QUANTITIES[choice.quantity];
+  async #read(maps, field, { compares, askAlso }, choice, newest, signal) {
     const earlier = compares ? await this.#earlier.readAt(maps, choice.reference, signal) : [];
     const ofCell =
       choice.cell === null
@@ -179,7 +188,8 @@ export class Frames {
   // The stride shares no factor with the number of cells, or it could follow one column of a grid.
   #sample(field) {
     const { cells, steps } = field;
-    let stride = Math.ceil(cells / (isCostlyToSample(field) ? SAMPLED_STRIPS : SAMPLED_CELLS));
+    const ifCostly = this.#isSaved ? SAVED_CELLS_FOR_STRIPS : SAMPLED_STRIPS;
+    let stride = Math.ceil(cells / (isCostlyToSample(field) ? ifCostly : SAMPLED_CELLS));
     while (commonFactor(stride, cells) > 1) ++stride;
     const stepStride = Math.ceil(steps / SAMPLED_STEPS);
     return {

@@ -35,7 +35,7 @@ function continued(known, first, { run_ids: more, run_scenario: whose = [] }) {
   return { ids, scenarios: known.scenarios.slice(0, first).concat(whose), digests };
 }
 
-function crc32(before, word) {
+export function crc32(before, word) {
   let bits = ~before ^ word;
   for (let i = 0; i < 32; ++i) bits = (bits >>> 1) ^ (bits & 1 ? 0xedb88320 : 0);
   return ~bits;

@@ -50,7 +50,7 @@ export const fromZero = (_, high) => roundRange(0, high);
 // The percentile is known to float32's seven digits, but its rank is not (docs/reference/accuracy.md).
 const atResolution = (i, [bound]) => bound[i] === 2 ** -126;
 
-export function aboutZero(low, high) {
+function aboutZero(low, high) {
   const [, reach] = fromZero(0, Math.max(-low, high));
   return [-reach, reach];
 }
@@ -60,6 +60,23 @@ function chanceCaveat([chance, lower, upper]) {
   for (let i = 0; i < chance.length; ++i)
     worst = Math.max(worst, upper[i] - chance[i] || 0, chance[i] - lower[i] || 0);
   return worst > 0 ? `estimates, each within ${upperBound(100 * worst, 2)} points` : "";
+}
+
+// The upper bound also has the missing runs' rate, of which the caption tells already.
+function rateCaveat([rate, lower, upper], { missing_rate: missing }) {
+  let worst = 0;
+  for (let i = 0; i < rate.length; ++i) {
+    const doubt = Math.max(upper[i] - missing - rate[i], rate[i] - lower[i]);
+    if (doubt > SLACK * upper[i]) worst = Math.max(worst, doubt);
+  }
+  return worst > 0 ? `estimates, each within ${upperBound(worst, 2)} a year` : "";
+}
+
+function rateRemark(i, [rate, lower, upper]) {
+  const bounds = Number.isNaN(upper[i])
+    ? "its bounds were not saved"
+    : `guaranteed ${lowerBound(lower[i], 3)} to ${upperBound(upper[i], 3)} a year`;
+  return rate[i] > 0 ? `once in ${figure(1 / rate[i], 3)} years\n${bounds}` : bounds;
 }
 
 const moment = (statistic, name) => ({
@@ -116,6 +133,9 @@ const pairedKind =
       hasDryMark(field) && runsIn(context.answer) > 0 ? isRise(beyondZero[i], context) : null;
     if (rises === null) return KIND.ordinary;
     const levels = [least[i], greatest[i]].filter((value) => !isDry(field, value));
+    // An archive of release 0.6.0 lacks the second layer.
+    if (Number.isNaN(beyondZero[i]))
+      return [KIND.newlyDry, KIND.partlyDry, KIND.newlyWet][levels.length];
     const aboveDry = levels.map((value) => value > field.dry_ranks_as);
     if (aboveDry[0] !== aboveDry.at(-1)) return KIND.partlyDry;
     return aboveDry[0] === rises ? KIND.newlyWet : KIND.newlyDry;
@@ -144,6 +164,27 @@ const paired = (statisticOf, nameOf, beyondZero, isRise) => ({
   palette: () => "balance",
   range: aboutZero,
 });
+
+// `addedIn(answer)` is the rate of the missing draws that count as the worst of all.
+const pairedLevel = (addedIn) =>
+  paired(
+    ({ period }) => `level:${period}`,
+    ({ period }) => `1-in-${period}-year level`,
+    "rate:0",
+    (rate, { choice, field, answer }) => {
+      const reaches = (one) => (one + addedIn(answer)) * choice.period >= 1 - SLACK;
+      return reaches(answer.counted_rate) ? reaches(rate) !== field.low_is_worse : null;
+    },
+  );
+
+// Only a saved page has it.
+export const pairedLevelAtWorst = {
+  ...pairedLevel((answer) => answer.missing_rate),
+  option: "rates",
+  isBound: true,
+  infinity: () => "no limit",
+  minusInfinity: "no limit",
+};
 
 const extremeRun = (statistic) => ({
   label: `Run that set the ${statisticName(statistic)}`,
@@ -183,11 +224,13 @@ export const QUANTITIES = {
     legend: "rate",
     option: "rates",
     needs: ["threshold"],
-    ask: ({ threshold }) => ({ statistics: `rate:${threshold},min,max` }),
-    inUnits: [1, 2],
+    ask: ({ threshold }) => ({ statistics: `rate:${threshold}`, planes: "estimate,lower,upper" }),
+    askAlso: { statistics: "min,max", planes: "estimate" },
+    inUnits: [3, 4],
     countsRuns: true,
     value: (i, [rate]) => rate[i],
-    remark: (i, [rate]) => (rate[i] > 0 ? `once in ${figure(1 / rate[i], 3)} years` : ""),
+    remark: rateRemark,
+    caveat: rateCaveat,
     title: ({ threshold }, units, _earlier, field) =>
       `${field.name}, annual rate of ${field.low_is_worse ? "being at most" : "exceeding"} ${withUnits(figure(threshold, 15), units)}`,
     units: "a year",
@@ -215,15 +258,7 @@ export const QUANTITIES = {
     needs: ["statistic"],
   },
   pairedLevel: {
-    ...paired(
-      ({ period }) => `level:${period}`,
-      ({ period }) => `1-in-${period}-year level`,
-      "rate:0",
-      (rate, { choice, field, answer }) => {
-        const reaches = (one) => one * choice.period >= 1 - SLACK;
-        return reaches(answer.counted_rate) ? reaches(rate) !== field.low_is_worse : null;
-      },
-    ),
+    ...pairedLevel(() => 0),
     label: "Return level of that change",
     option: "pairedRates",
     needs: ["period"],

@@ -67,6 +67,20 @@ export function headingOf(frame, study, width) {
   return { lines, height: 14 + 18 * lines.length };
 }
 
+export const failureWarning = (failed) =>
+  `The maps leave out ${counted(failed, "run")} that failed, which may bias them.`;
+
+// The page has these warnings above the figure, so a saved picture has them below it.
+export function footingOf({ warning, failed }, width) {
+  const text = [warning, failed > 0 && failureWarning(failed)].filter(Boolean).join(" ");
+  const lines = text ? wrapped(`Warning: ${text}`, width - 16, { font: "12px" }) : [];
+  return { lines, height: text ? 10 + 18 * lines.length : 0 };
+}
+
+export function drawFooting(context, { lines }, top) {
+  lines.forEach((line, i) => write(context, line.text, 8, top + 14 + 18 * i, line));
+}
+
 const widthOfFigure = (context) => context.canvas.width / context.getTransform().a;
 
 export function drawFigure(context, frame, camera, study) {

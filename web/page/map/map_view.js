@@ -2,9 +2,9 @@
 // move the pictures that it has at once; finer ones are asked for when the hand rests.
 import { hasDryMark } from "../data/fields.js";
 import { byId, download, fileStem, sharpContext } from "../dom.js";
-import { digitsFor, figure, lowerBound, upperBound, withUnits } from "../numbers.js";
+import { clamp, digitsFor, figure, lowerBound, upperBound, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
-import { captionOf, drawFigure, headingOf, kindName } from "./figure.js";
+import { captionOf, drawFigure, drawFooting, footingOf, headingOf, kindName } from "./figure.js";
 import { readAt } from "./paint.js";
 
 const REST_MS = 90;
@@ -129,12 +129,17 @@ export class MapView {
     const step = "step" in reading ? `, step ${reading.step}` : "";
     readout.textContent = `${describe(reading, this.#frame)}\n${this.#frame.noun} ${reading.cell}${step}`;
     [readout.style.left, readout.style.top] = this.#pointer.map((pixels) => `${pixels}px`);
+    const [[x], half] = [this.#pointer, readout.offsetWidth / 2];
+    readout.style.marginLeft = `${clamp(x, half, this.#size[0] - half) - x}px`;
   }
 
   #save() {
     const canvas = document.createElement("canvas");
-    const context = sharpContext(canvas, ...this.#size, SAVED_DENSITY);
+    const [width, height] = this.#size;
+    const footing = footingOf(this.#frame, width);
+    const context = sharpContext(canvas, width, height + footing.height, SAVED_DENSITY);
     drawFigure(context, this.#frame, this.#camera, this.#study);
+    drawFooting(context, footing, height);
     const { choice, field, quantity, epoch } = this.#frame;
     const parts = [choice.quantity, ...quantity.needs.map((need) => choice[need])];
     const shows = parts.slice(choice.quantity === "percentile" ? 1 : 0).join("-");

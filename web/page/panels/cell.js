@@ -20,7 +20,10 @@ import { momentsTables } from "./sensitivity.js";
 export function showCell({ series, exact, moments, hazard, choice, field, noun, runs }, surface) {
   fill(byId("cell-noun"), exact ? "Gauge" : { cell: "Cell", node: "Node" }[noun]);
   const gauge = field.gauge_names[field.gauges.indexOf(choice.cell)];
-  fill(byId("cell-place"), gauge ? `${gauge}, ` : "", series ? surface.describe(choice.cell) : "");
+  fill(
+    byId("cell-place"),
+    [gauge, series && surface.describe(choice.cell)].filter(Boolean).join(", "),
+  );
   if (!series || runs === 0) {
     return fill(byId("cell-body"), note(`Click the map to see a ${noun}'s percentiles.`));
   }

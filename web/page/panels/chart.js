@@ -29,7 +29,8 @@ export class Chart {
   #legendEnd = WIDTH - MARGIN.right;
 
   constructor(height, xAxis, yAxis) {
-    const right = WIDTH - MARGIN.right;
+    const widest = Math.max(...scaleOf(xAxis, 0, 1).ticks.map((tick) => exactly(tick).length));
+    const right = WIDTH - Math.max(MARGIN.right, 3.5 * widest);
     const bottom = (this.#bottom = height - MARGIN.bottom);
     this.#y = scaleOf(yAxis, bottom, MARGIN.top);
     const left = 12 + 7 * Math.max(...this.#y.ticks.map((tick) => exactly(tick).length), 4);

@@ -1,5 +1,6 @@
 // Says whether what is on screen can be trusted to be current, and if not, why.
 import { byId, fill } from "../dom.js";
+import { failureWarning } from "../map/figure.js";
 import { count, counted } from "../numbers.js";
 
 const SLOW_LOAD_MS = 1500;
@@ -13,8 +14,7 @@ const finished = ({ runs }) => runs.waiting + runs.running === 0;
 function ending({ committed, failed }, notice) {
   if (failed === 0) return ["Complete", "good", notice];
   if (committed === 0) return ["Failed", "bad", "Every run failed."];
-  const bias = `The maps leave out ${counted(failed, "run")} that failed, which may bias them.`;
-  return ["Ended", "warn", `${bias} ${notice}`];
+  return ["Ended", "warn", `${failureWarning(failed)} ${notice}`];
 }
 
 // [label, tone, warning]
@@ -57,7 +57,8 @@ function judge({ monitor, loader, frame, notice, study }) {
 }
 
 export function showConnection(page) {
-  const [label, tone, warning] = judge(page);
+  const [label, tone, trouble] = judge(page);
+  const warning = [trouble, page.frame?.warning].filter(Boolean).join(" ");
   fill(byId("connection"), label);
   byId("connection").className = `badge ${tone}`;
   fill(byId("warning"), warning);

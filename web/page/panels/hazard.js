@@ -1,7 +1,7 @@
 // The chosen cell's hazard curve, and its return levels.
 import { worstOf } from "../data/weights.js";
 import { note, table } from "../dom.js";
-import { axisLabel, figure, lowerBound, roundRange, upperBound } from "../numbers.js";
+import { axisLabel, digitsFor, figure, lowerBound, roundRange, upperBound } from "../numbers.js";
 import { Chart } from "./chart.js";
 
 // The selection for the table, or null if the field has no rates.
@@ -48,7 +48,11 @@ function chartOf({ levels, rates, missing_rate: missing }, field) {
 
 function tableOf({ planes, layers }, field) {
   const isOpen = (value) => value === -Infinity || (value === Infinity && !field.never);
-  const written = (value, round) => (value === field.dry_mark ? "dry" : round(value, 5));
+  const numbers = layers
+    .map(([value]) => value)
+    .filter((one) => Number.isFinite(one) && one !== field.dry_mark);
+  const digits = digitsFor(field, Math.min(...numbers), Math.max(...numbers));
+  const written = (value, round) => (value === field.dry_mark ? "dry" : round(value, digits));
   const limit = (value, plane) =>
     isOpen(value) ? "no limit" : written(value, plane.endsWith("lower") ? lowerBound : upperBound);
   const rows = field.periods.map((period, i) => {

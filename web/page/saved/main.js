@@ -1,24 +1,22 @@
-// The page of an .html export, and of `quorra view FILE`. It draws as the live page does.
-import { evaluate } from "../data/cell_values.js";
-import { fieldNamed, nounOf, usualCutoff } from "../data/fields.js";
+// The page of an .html export, and of `quorra view FILE`. It has the live page's frames, of the
+// maps that were saved.
+import { firstField } from "../choice.js";
+import { fieldNamed } from "../data/fields.js";
 import { FrameLoader } from "../data/frame_loader.js";
-import { nameCommonestRuns } from "../data/run_names.js";
-import { extremes, limited, pick } from "../data/scales.js";
+import { Frames } from "../data/frames.js";
+import { withWeights } from "../data/weights.js";
 import { byId, fill, html, offer, table } from "../dom.js";
 import { MapView } from "../map/map_view.js";
-import { paint } from "../map/paint.js";
 import { counted, readNumber } from "../numbers.js";
 import { ANY } from "../surfaces/basis.js";
 import { meshCutter } from "../surfaces/mesh_cutter.js";
 import { openSurface } from "../surfaces/surface.js";
-import { quantityOf } from "./quantity.js";
-import { bytesNamed, SavedMap } from "./store.js";
-
-const STEPS_FOR_RANGE = 6;
-const CELLS_FOR_RANGE = 200_000;
+import { choiceOf, quantityOf } from "./quantity.js";
+import { bytesNamed, SavedMaps } from "./store.js";
 
 class SavedPage {
   #study;
+  #maps; // those that are offered
   #surfaces = new Map(); // by the names of the places
   #loader = new FrameLoader();
   #view;
@@ -30,13 +28,17 @@ class SavedPage {
     lines: true,
     cutoff: null,
     cell: null,
+    held: null,
     view: { zoom: 1, across: 0, up: 0 },
   };
   #shown; // the chosen map, with all that follows from it
 
   async start() {
-    const study = JSON.parse(new TextDecoder().decode(await bytesNamed("description")));
+    const study = withWeights(
+      JSON.parse(new TextDecoder().decode(await bytesNamed("description"))),
+    );
     this.#study = study;
+    this.#maps = study.maps.filter((map) => map.offered);
     showFacts(study);
     for (const [i, place] of study.places.entries()) {
       const mesh = place.mesh && (await bytesNamed(`mesh/${i}`));
@@ -44,14 +46,17 @@ class SavedPage {
     }
     this.#view = new MapView(study, { onMoved: () => this.#loader.refresh(), onPicked() {} });
     this.#connectControls();
-    const hasMap = ({ field }) => fieldNamed(study, field).cells > 1;
-    const named = (ending) => study.maps.find((map) => hasMap(map) && map.name.endsWith(ending));
-    const linked = study.maps.find(({ name }) => `#${name}` === location.hash);
-    this.#chooseMap((linked ?? named("_p95") ?? named("") ?? study.maps[0]).name);
+    this.#followAddress();
+    addEventListener("hashchange", () => this.#followAddress());
     this.#loader.run(
       () => this.#load(),
       () => false,
     );
+  }
+
+  #followAddress() {
+    const linked = this.#maps.find(({ name }) => `#${name}` === location.hash);
+    this.#chooseMap((linked ?? firstMap(this.#study, this.#maps)).name);
   }
 
   #connectControls() {
@@ -69,21 +74,23 @@ class SavedPage {
   }
 
   #chooseMap(name) {
-    const { maps, places } = this.#study;
-    const index = maps.findIndex((map) => map.name === name);
-    const map = maps[index];
-    const field = { ...fieldNamed(this.#study, map.field), sets: [] };
+    const { answers, places, runs_by_scenario: runs } = this.#study;
+    const map = this.#maps.find((one) => one.name === name);
+    const field = fieldNamed(this.#study, map.field);
     const place = places.find((one) => one.name === field.place);
     const surface = this.#surfaces.get(place.name);
     const last = this.#shown?.field;
-    const values = new SavedMap(index, field, place);
-    this.#shown = { map, field, place, surface, values, quantity: quantityOf(map, field) };
+    const frames = new Frames(new SavedMaps(this.#study, map, field, place), this.#study, {
+      manifests: { of: (_, scenario) => runs[Math.max(scenario, 0)] },
+      isSaved: true,
+    });
+    this.#shown = { map, field, place, surface, frames, quantity: quantityOf(map) };
     const step = last?.steps === field.steps ? this.#choice.step : field.steps >> 1;
     const normals = surface.normals.filter((normal) => normal !== ANY);
     const axis = last?.place === field.place ? this.#choice.axis : (normals[0] ?? null);
     offer(
       byId("chosen"),
-      maps.map((one) => [one.name, one.name]),
+      this.#maps.map((one) => [one.name, one.name]),
       name,
     );
     offer(
@@ -94,18 +101,9 @@ class SavedPage {
     Object.assign(byId("step"), { max: field.steps - 1, value: step, hidden: field.steps === 1 });
     byId("slice").hidden = normals.length === 0;
     byId("low").value = byId("high").value = "";
-    byId("low").parentElement.hidden = this.#shown.quantity.palette === "names";
+    byId("low").parentElement.hidden = "names" in this.#shown.quantity;
     history.replaceState(null, "", `#${name}`);
-    const quantity = name.slice(field.name.length + 1);
-    this.#choose({
-      field: field.name,
-      quantity,
-      scenario: map.scenario,
-      step,
-      axis,
-      low: null,
-      high: null,
-    });
+    this.#choose({ ...choiceOf(map, answers[map.answer]), step, axis, low: null, high: null });
   }
 
   #choose(changes) {
@@ -125,56 +123,29 @@ class SavedPage {
     }
   }
 
-  async #frameOf(choice, shown) {
-    const { map, field, place, surface, values, quantity } = shown;
-    const read = (layer) => evaluate(quantity, [layer], { field, cutoff: usualCutoff(field) });
+  async #frameOf(choice, { field, place, surface, frames, quantity }) {
+    const { epoch, facts } = this.#study;
     const plane = surface.plane(choice, field);
-    const patches = await plane.patches(this.#view.viewOf(plane, choice));
-    const readings = [];
-    for (const { select, positions } of patches) {
-      const layer = await values.select(select(choice.step));
-      readings.push(read(positions ? pick(layer, positions) : layer));
-    }
-    shown.range ??= quantity.range(...(await rangeOf(values, field, read)));
-    const scale = {
-      range: limited(shown.range, choice),
-      names: quantity.ofRuns ? nameCommonestRuns(readings) : quantity.names,
-      name: quantity.legend ?? field.name,
-      palette: quantity.palette,
-      units: map.units,
-      infinity: quantity.infinity,
-      kinds: {},
-    };
-    const where = this.#study.facts.find(([name]) => name === "where")?.[1];
-    const caveats = [map.weights && `weighted by ${map.weights}`, where && `where ${where}`];
-    return {
-      choice,
-      field,
-      quantity,
-      plane,
-      scale,
-      pictures: patches.map((patch, i) =>
-        paint(withStudysIds(patch, place), readings[i], scale, true),
-      ),
-      noun: nounOf(field, this.#study),
-      title: `${map.name}: ${map.meaning}`,
-      caveat: caveats.filter(Boolean).join("; "),
-      epoch: this.#study.epoch,
-      runs: map.runs,
-      leftOut: new Set(),
-    };
+    const view = this.#view.viewOf(plane, choice);
+    const newest = { epoch, committed: 1, runs: { failed: 0 } }; // the warning tells of failures
+    const frame = await frames.load(choice, quantity, plane, view, newest);
+    for (const picture of frame.pictures) picture.patch = withStudysIds(picture.patch, place);
+    const { where } = Object.fromEntries(facts);
+    const caveat = [frame.caveat, where && `where ${where}`].filter(Boolean).join("; ");
+    return { ...frame, caveat };
   }
 }
 
-// From a few steps, so that the colours mean the same at each.
-async function rangeOf(values, { steps, cells }, read) {
-  const ends = [];
-  const stride = Math.ceil(cells / CELLS_FOR_RANGE) | 1;
-  for (let step = steps - 1; step >= 0; step -= Math.ceil(steps / STEPS_FOR_RANGE)) {
-    const sample = await values.select({ cells: `0:${cells}:${stride}`, steps: step });
-    ends.push(...extremes(read(sample).values));
-  }
-  return extremes(Float64Array.from(ends));
+// That which the live page would begin with, or else the most like it.
+function firstMap(study, maps) {
+  const drawn = study.fields.filter(({ cells }) => cells > 1);
+  const field = firstField(drawn.length > 0 ? drawn : study.fields);
+  const plain = maps.filter((map) => map.plane === "estimate" && !map.of_change);
+  const own = plain.filter((map) => map.field === field.name);
+  const liked = [/^level:100$/, /^level:/, /^p95$/, /./].flatMap((pattern) =>
+    own.filter(({ statistic }) => pattern.test(statistic)),
+  );
+  return liked[0] ?? maps.find((map) => map.field === field.name);
 }
 
 function withStudysIds(patch, { window: part }) {

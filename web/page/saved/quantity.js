@@ -1,35 +1,57 @@
-// How to draw a saved map, in the terms of data/quantities.js. It has just one layer.
+// Which of the live page's quantities a saved map is, and how a bound or a margin differs from it.
 import { KIND } from "../data/cell_values.js";
-import { isDepth } from "../data/fields.js";
-import { aboutZero, fromZero } from "../data/quantities.js";
-import { SHADES } from "../map/palettes.js";
-import { roundRange } from "../numbers.js";
+import { fromZero, pairedLevelAtWorst, QUANTITIES } from "../data/quantities.js";
 
-const PLANES = ["estimate", "lower", "upper", "error", "lower", "upper"]; // as estimator::Plane
+const BY_STATISTIC = {
+  "level:": "level",
+  "rate:": "rate",
+  "exceed:": "exceedance",
+  "sensitivity:": "sensitivity",
+  mean: "mean",
+  sd: "sd",
+  skewness: "skewness",
+  kurtosis: "kurtosis",
+  unexplained: "unexplained",
+  main_input: "mainInput",
+  min_run: "minRun",
+  max_run: "maxRun",
+};
+const SIZE = { palette: () => "ember", range: fromZero, remark: undefined };
 
-export function quantityOf(map, field) {
-  const plane = PLANES[map.plane];
-  const usual = {
-    needs: [],
-    value: (i, [value]) => value[i],
-    isBound: plane !== "estimate",
-    isLowerBound: plane === "lower",
-    minusInfinity: "no limit",
-    infinity: field.never && plane !== "error" ? undefined : "no limit",
-  };
-  if (!map.is_unitless && !map.of_change && plane !== "error" && map.statistic !== "sd") {
-    const palette = isDepth(field) ? "water" : "viridis";
-    return { ...usual, isLevel: map.statistic === "level:", palette, range: roundRange };
+function likeLive({ name, statistic, plane, of_change: ofChange }) {
+  const kind = BY_STATISTIC[statistic.replace(/:.*/, ":")] ?? "percentile";
+  const usual = QUANTITIES[kind];
+  if (plane === "rank_error") {
+    if (kind === "percentile") return QUANTITIES.rankError;
+    return { ...usual, ...SIZE, legend: name, isBound: true, infinity: () => "no limit" };
   }
-  // Its 0 is no sign of dry ground.
-  const other = { ...usual, legend: map.name, inUnits: [], kind: () => KIND.ordinary };
-  const named = { ...other, palette: "names", range: () => [0, SHADES] };
-  if (map.statistic.endsWith("_run")) return { ...named, ofRuns: true };
-  if (map.statistic === "main_input") return { ...named, names: field.sensitivity };
-  const hasSign = map.of_change || (map.statistic === "skewness" && plane !== "error");
-  return {
-    ...other,
-    palette: hasSign ? "balance" : "ember",
-    range: hasSign ? aboutZero : fromZero,
+  const { infinity, minusInfinity } = QUANTITIES.levelUpper;
+  const bound = plane !== "estimate" && {
+    isBound: true,
+    isLowerBound: plane.endsWith("lower"),
+    infinity,
+    minusInfinity,
+    remark: undefined,
+    caveat: kind === "level" ? usual.caveat : undefined,
+    ...(plane.startsWith("confidence") &&
+      kind === "percentile" && { caveat: QUANTITIES.samplingError.caveat }),
   };
+  if (!ofChange) return { ...usual, ...bound };
+  if (kind === "percentile") return QUANTITIES.paired;
+  if (kind === "level") return bound ? pairedLevelAtWorst : QUANTITIES.pairedLevel;
+  // How often the change is above 0, which it may be where the scenario is always dry.
+  return { ...usual, ...SIZE, caveat: undefined, kind: () => KIND.ordinary };
+}
+
+export function quantityOf(map) {
+  const quantity = { ...likeLive(map), needs: [], title: () => `${map.name}: ${map.meaning}` };
+  return map.name.endsWith("_total_sensitivity") ? { ...quantity, remark: undefined } : quantity;
+}
+
+// The part of the viewer's choice that makes that quantity ask for the map.
+export function choiceOf({ name, field, statistic }, { scenario = null, weights = null }) {
+  const [, argument] = statistic.split(":");
+  const quantity = name.slice(field.length + 1);
+  const [period, threshold, input] = [argument, argument, argument];
+  return { field, quantity, scenario, weights, statistic, period, threshold, input };
 }

@@ -101,6 +101,11 @@ std::optional<study::Mesh> Archive::mesh(uint32_t place) const {
   return std::nullopt;
 }
 
+bool Archive::lacks(const std::string& variable) const {
+  int id = 0;
+  return nc_inq_varid(file_.id, variable.c_str(), &id) != NC_NOERR;
+}
+
 int Archive::variable_named(const std::string& name) const {
   int variable = 0;
   if (nc_inq_varid(file_.id, name.c_str(), &variable) == NC_NOERR) return variable;
@@ -114,6 +119,7 @@ std::vector<size_t> Archive::place_of(const Contents& contents, const FlatMap& m
   std::vector<size_t> places = places_along(contents.axes(map.field, map.variable), map.index);
   const auto kind = map.variable.kind;
   if (kind != estimator::Statistic::Kind::kPercentile && !has_threshold(kind)) return places;
+  if (map.variable.is_at_zero()) return places;
   const std::vector<double>& saved =
       has_threshold(kind)
           ? std::ranges::find(study_.fields, map.field.name, &study::Field::name)->thresholds

@@ -18,6 +18,7 @@ class Archive {
   const std::vector<std::optional<Window>>& windows() const { return windows_; }
   bool names_runs() const { return description_.at("names_runs"); }
   bool has_total_indices() const { return description_.value("has_total_indices", false); }
+  bool lacks(const std::string& variable) const;
   // Nothing for a grid, or if the mesh could not be read when the file was written.
   std::optional<study::Mesh> mesh(uint32_t place) const;
 

@@ -15,7 +15,7 @@ bool is_a_column(const Variable& variable) {
   using enum estimator::Statistic::Kind;
   if (variable.plane == estimator::Plane::kRankErrorBound)
     return variable.kind == kMean || variable.of_saltelli;
-  return variable.kind != kSkewness && variable.kind != kKurtosis;
+  return variable.kind != kSkewness && variable.kind != kKurtosis && !variable.is_at_zero();
 }
 
 class TableFile final : public MapFile {
