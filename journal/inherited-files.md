@@ -25,4 +25,6 @@ The high-water mark then stops the study, so no answer is wrong.
 **What it costs.** Files that a start finds needless go a moment later, or after the repair if one is under way. Until the rank has caught up, its ledger is on the disk twice, and is read once a second.
 A rank lists its folder every 10 s for as long as it runs. Each checkpoint makes one more empty file, which reserves its name. The directive has one more member.
 
+**The Spin model** has keepers that do not see their handoffs (`LIES`). It breaks without the gate, and if a keeper releases before its `Register`. It leaves out the rule for full disks.
+
 **The simulation** now has disks that lie (`quorra-sim --lies`), about sizes, listings and `open`, for all calls or for three in ten.

@@ -53,6 +53,9 @@
 #ifndef DEATHS
 #define DEATHS 0 /* a sealed one can no longer send: its solver died, or did not keep it */
 #endif
+#ifndef LIES
+#define LIES 0 /* a keeper restarts, and for a while does not see its handoffs */
+#endif
 #ifndef ANSWERS
 #define ANSWERS 0
 #endif
@@ -99,6 +102,9 @@ byte checkpoint[4], records[4], holds[4], handoffs[4], unsynced_handoffs[4];
 byte label[4], state[4], undo[4], fresh[4];
 /* The leader's last report from it. Reports arrive at once, except from a rank in trouble. */
 byte told_holds[4], told_handoffs[4];
+
+/* What a restarted keeper has not seen, and the epoch at which it registered again. */
+byte unseen[4], registered_at[4], lies;
 
 byte paused = NONE, stopped = NONE, lost = NONE;
 byte lost_at = NONE; /* the epoch at which the rank with the lost disk registered again */
@@ -335,6 +341,15 @@ inline take_handoff(one) {
   report(r)
 }
 
+#if defined(WITHOUT_KEEPING_INHERITED_FILES)
+#define MAY_RELEASE true
+#elif defined(WITHOUT_REGISTERING_TO_RELEASE)
+#define MAY_RELEASE ON_ALL_HOLDERS(PUBLISHED)
+#else
+#define MAY_RELEASE \
+  (registered_at[r] != NONE && HAS(line[PUBLISHED], registered_at[r]) && ON_ALL_HOLDERS(registered_at[r]))
+#endif
+
 inline take_checkpoint(p) { checkpoint[r] = p; records[r] = records[r] & ~line[checkpoint[r]]; report(r) }
 
 proctype rank(byte r) {
@@ -388,6 +403,13 @@ end:
        UP && !IS_HOLDER && MAY_DROP && checkpoint[r] + records[r] > 0 ->
        checkpoint[r] = 0; records[r] = 0; report(r)
      }
+  :: d_step { unseen[r] != 0 && registered_at[r] == NONE -> registered_at[r] = HEAD; report(r) }
+  :: d_step { /* looks again */
+       unseen[r] != 0 -> handoffs[r] = handoffs[r] | unseen[r]; unseen[r] = 0; registered_at[r] = 0; report(r)
+     }
+  :: d_step { /* releases the files that it started with */
+       unseen[r] != 0 && MAY_RELEASE -> unseen[r] = 0; registered_at[r] = 0
+     }
   :: d_step { /* wakes */
        r == paused ->
        paused = NONE; uninformed = uninformed & ~WORKING;
@@ -423,6 +445,10 @@ end:
        if :: skip :: told_holds[r] = 1; told_handoffs[r] = 0 fi
      }
   :: d_step { !calm && crashes < CRASHES && UP && LOADED -> crashes++; crash(r) }
+  :: d_step { /* the leader keeps the last process's report */
+       !calm && lies < LIES && UP && handoffs[r] != 0 && unseen[r] == 0 ->
+       lies++; crash(r); unseen[r] = handoffs[r]; handoffs[r] = 0; registered_at[r] = NONE
+     }
   :: d_step { MAY_LOSE_DISK -> lose_disk(); checkpoint[r] = 0; records[r] = 0; report(r) }
   :: d_step { /* an old disk lacks the handoffs and the newest record */
        MAY_LOSE_DISK -> lose_disk(); records[r] = records[r] & ~ONLY(HIGHEST(records[r])); report(r)
@@ -477,10 +503,12 @@ end:
 
 /* ---- The promises ---- */
 
+hidden byte on_disk[4];
 inline check_no_loss() {
-  assert(REBUILDABLE(PUBLISHED, holds, handoffs, EVERYONE));
+  for (each : 0 .. 3) { on_disk[each] = handoffs[each] | unseen[each] }
+  assert(REBUILDABLE(PUBLISHED, holds, on_disk, EVERYONE));
   for (each : 0 .. RANKS - 1) {
-    assert(lost != NONE || REBUILDABLE(PUBLISHED, holds, handoffs, EVERYONE & ~ONLY(each)))
+    assert(lost != NONE || REBUILDABLE(PUBLISHED, holds, on_disk, EVERYONE & ~ONLY(each)))
   }
 }
 
