@@ -179,6 +179,27 @@ TEST(ChangeOfReplicas, LoweringThemKeepsNoDamagedCopyInPlaceOfASoundOne) {
   }
 }
 
+// Power is cut sooner here, before the damaged rank could have repaired its files from memory.
+TEST(ChangeOfReplicas, LoweringThemKeepsNoDamagedCopyOnceTheSoundRankHasLetGo) {
+  SimulatedStudy study({.ranks = 2});
+  study.complete_runs(0, 3);
+  const Snapshot before = study.query();
+  study.await_rest();
+  RankMachine& damaged = study.ranks[0];
+  study.checker.harm(damaged);
+  for (const std::string& name : damaged.disk().list()) {
+    if (name.starts_with("shard-"))
+      damaged.disk().make_unreadable(name, 0, damaged.disk().open(name)->size());
+  }
+  damaged.node().background_delay = 5s;  // or routine scrubbing would come first
+  study.set_replicas(1);
+  study.await("the sound rank to delete a copy",
+              [&] { return !Autopsy(study).holds(study.ranks[1].name(), 0, 3); });
+  study.cut_all_power();
+  study.start_all();
+  EXPECT_EQ(study.query().maps, before.maps);
+}
+
 TEST(ChangeOfReplicas, LoweringThemToTwoLeavesEveryShardOnBothHosts) {
   SimulatedStudy study({.ranks = 4, .ranks_on_first_host = 3, .replicas = 4, .shards = 8});
   study.complete_runs(0, 2);
