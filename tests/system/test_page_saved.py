@@ -14,7 +14,7 @@ import quorra
 from support.browser import Browser, Reading, number
 from support.cluster import QUORRA, ROOT, Cluster, MakeCluster
 from support.firefox import Firefox
-from support.given_values import ONE_RANK, csv, send_runs
+from support.given_values import ONE_RANK, csv, send_runs, uniform_parameters
 from support.viewer import page_link
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")  # the tests read `warning`
@@ -190,6 +190,8 @@ def test_a_rate_has_bounds(study: Cluster, page: Browser) -> None:
     ends = re.findall(r"guaranteed (\S+) to (\S+) a year", at(page, WET).text)[0]
     assert [number(end) for end in ends] == pytest.approx([lower[WET], upper[WET]], abs=2e-3)
     assert re.search(r"estimates, each within 0\.02\d? a year", page.caption)
+    page.open(saved(study, "--map", "eta_new_*_rate_upper", *EXCEED))
+    assert at(page, DRY).colour != SAND and at(page, DRY).value == pytest.approx(0.06, abs=1e-5)
 
 
 def test_every_saved_map_can_be_shown(study: Cluster, page: Browser) -> None:
@@ -237,6 +239,34 @@ def test_an_expression_of_the_peak_depth_is_not_called_dry(
     send_runs(cluster, np.ones((2, 2, 2 * CELLS)))
     page.open(saved(cluster, "--expression", "room = max(0.5 - peak, 0)", "--map", "room_p50"))
     assert at(page, 0).text.startswith("0 (zero)")
+
+
+def test_a_study_with_no_mesh_has_its_sensitivity_and_its_answers_saved(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    depth = {"keep_values": True, "sensitivity": ["x00", "x01"]}
+    study = {"cells": CELLS, "steps": 2, "parameters": uniform_parameters(2), "runs": {"count": 40}}
+    cluster = make_cluster(study | ONE_RANK | {"fields": {"depth": depth}}).up()
+    send_runs(cluster, np.arange(1, 41)[:, None, None] * np.ones((2, CELLS)))
+    for name, choice in {
+        "depth_x00_sensitivity": "sensitivity&input=x00",
+        "depth_main_input": "mainInput",
+        "depth_unexplained": "unexplained",
+    }.items():
+        page.open(f"{page_link(cluster)}#quantity={choice}")
+        live = at(page, 0)[2:]
+        page.open(saved(cluster, "--map", name))
+        assert at(page, 0)[2:] == live
+    page.open(saved(cluster, "--where", "x00 < 0.7", "--total", "volume = depth"))
+    runs = int((quorra.open(cluster.dir).parameter_x00 < 0.7).sum())
+    assert f" {runs} runs" in page.caption and "where x00 < 0.7" in page.caption
+
+
+def test_an_answer_has_the_caveats_of_its_field(study: Cluster, page: Browser) -> None:
+    link = saved(study, "--expression", "above = eta + 1", "--map", "above_new_rp10_level")
+    page.open(link)
+    assert f" {SENT - 1} runs" in page.caption
+    assert "0.06 a year is missing, 1 run withdrawn and left out" in page.caption
 
 
 def test_a_field_keeps_a_name_that_a_bound_would_have(make_cluster: MakeCluster) -> None:

@@ -36,6 +36,9 @@ function likeLive({ name, statistic, plane, of_change: ofChange }) {
     ...(plane.startsWith("confidence") &&
       kind === "percentile" && { caveat: QUANTITIES.samplingError.caveat }),
   };
+  // A missing run may wet a cell that no counted one does.
+  if (kind === "rate" && plane === "upper")
+    bound.kind = (i, [most], ofRuns) => (most[i] > 0 ? KIND.ordinary : ofRuns);
   if (!ofChange) return { ...usual, ...bound };
   if (kind === "percentile") return QUANTITIES.paired;
   if (kind === "level") return bound ? pairedLevelAtWorst : QUANTITIES.pairedLevel;
