@@ -38,18 +38,6 @@ void check_lives_in_cells(const VolField<Type>& field) {
                 "the study file, give the field a `place` that is named after a patch");
 }
 
-// The registry numbers each change to a field, as an event. This is the first of the last changes
-// that the solver has made to its own fields since the event `since`; 0 if it has made none.
-inline label solvers_first_change(const fvMesh& mesh, label since) {
-  label first = 0;
-  for (const regIOobject* object : mesh.thisDb()) {
-    const bool is_field = isA<volScalarField>(*object) || isA<volVectorField>(*object);
-    if (!is_field || object->ownedByRegistry() || object->eventNo() <= since) continue;
-    first = first == 0 ? object->eventNo() : std::min(first, object->eventNo());
-  }
-  return first;
-}
-
 // The fields that controlDict's function objects make this one from, by the names that they give to
 // their results: mag(U), add(U,V), Ux, or whatever `result` says.
 inline wordList inputs_of(const word& name, const Time& time) {
@@ -92,7 +80,8 @@ inline bool has_any_stopped(const Time& time) {
 // Follows a function object's turns, to tell which fields were computed for the present time.
 class Freshness {
  public:
-  explicit Freshness(const fvMesh& mesh) : mesh_(mesh), time_(mesh.time()) {}
+  explicit Freshness(const fvMesh& mesh)
+      : mesh_(mesh), time_(mesh.time()), at_first_(mesh.thisDb().toc()) {}
 
   // Call it whenever OpenFOAM calls the function object.
   void note_turn() {
@@ -117,14 +106,32 @@ class Freshness {
   }
 
  private:
-  // A function object's result belongs to the registry, and is as old as that object's last turn.
+  // Whether it is a function object's. Most give theirs to the registry. The likes of
+  // nearWallFields keep their own, but make them only after the solver has made all of its.
+  bool is_made(const regIOobject& field) const {
+    return field.ownedByRegistry() || !at_first_.found(field.name());
+  }
+
+  // The registry numbers each change to a field, as an event. This is the first of the last changes
+  // that the solver has made to its own fields since the previous turn; 0 if it has made none.
+  label solvers_first_change() const {
+    label first = 0;
+    for (const regIOobject* object : mesh_.thisDb()) {
+      const bool is_field = isA<volScalarField>(*object) || isA<volVectorField>(*object);
+      if (!is_field || is_made(*object) || object->eventNo() <= previous_turn_) continue;
+      first = first == 0 ? object->eventNo() : std::min(first, object->eventNo());
+    }
+    return first;
+  }
+
+  // A function object's result is as old as that object's last turn.
   // One that has not changed since the start is a constant, unless it was never computed at all.
   // The start lasts until Quorra's first turn for one that was read from a file; and for any, if
   // that turn was in the first time step, and its maker cannot merely have stopped.
   template <class Type>
   void check_up_to_date(const VolField<Type>& field) const {
-    const bool old = field.eventNo() < solvers_first_change(mesh_, previous_turn_);
-    if (!on_any_rank(field.ownedByRegistry() && old)) return;
+    const bool old = field.eventNo() < solvers_first_change();
+    if (!on_any_rank(is_made(field) && old)) return;
     const bool was_read =
         field.readOpt() == IOobject::MUST_READ && field.writeOpt() == IOobject::NO_WRITE;
     const bool lasts = was_read || (saw_first_step_ && !has_any_stopped(time_));
@@ -140,10 +147,10 @@ class Freshness {
   void check_inputs_of(const objectRegistry& fields, const regIOobject& result) const {
     for (const word& name : inputs_of(result.name(), time_)) {
       const regIOobject* input = mesh_.findObject<regIOobject>(name);
-      if (!input || !result.ownedByRegistry()) continue;
+      if (!input || !is_made(result)) continue;
       // Such a result is of this time step, though the likes of limitFields may follow it.
       const bool is_fresh =
-          !input->ownedByRegistry() && !missed_a_turn_ && result.eventNo() > previous_turn_;
+          !is_made(*input) && !missed_a_turn_ && result.eventNo() > previous_turn_;
       if (on_any_rank(!is_fresh && input->eventNo() > result.eventNo())) {
         throw Mistake(result.name() + " was made before " + name + " had been computed for time " +
                       time_.timeName() +
@@ -165,6 +172,7 @@ class Freshness {
 
   const fvMesh& mesh_;
   const Time& time_;
+  const wordHashSet at_first_;            // the names of the objects that there were
   label time_index_ = time_.timeIndex();  // of this turn
   bool missed_a_turn_ = false;            // in the time step before this one
   bool saw_first_step_ = false;

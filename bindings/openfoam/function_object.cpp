@@ -270,6 +270,7 @@ class QuorraStream : public fvMeshFunctionObject {
     const bool must_spread = std::any_of(sources_.begin(), sources_.end(), lacks_times);
     const label intervals = listed.empty() && must_spread ? intervals_if_longer(known) : 0;
     if (intervals > 0) known.push_back(even_times(intervals));
+    if (must_spread && listed.empty() && !is_timed) check_case_ends_with(known);
     for (Source& source : sources_) {
       const int64_t steps = run_->steps(source.study_field);
       if (source.times.empty()) {
@@ -278,6 +279,20 @@ class QuorraStream : public fvMeshFunctionObject {
       }
       run_->declare_times(source.study_field, {source.times.begin(), source.times.end()});
     }
+  }
+
+  // Without times, nothing says which of a longer case's output times are meant.
+  void check_case_ends_with(const std::vector<scalarList>& known) const {
+    const auto lasts = [this](const scalarList& times) {
+      return end_time_ - times.last() < (1 - kTimeTolerance) * interval_;
+    };
+    if (std::any_of(known.begin(), known.end(), lasts)) return;
+    const scalar intervals = (end_time_ - time_.startTime().value()) / interval_ + kTimeTolerance;
+    throw Mistake("the case has " + Foam::name(label(intervals)) +
+                  " output times up to its endTime, and the study has only " +
+                  Foam::name(run_->steps()) +
+                  " steps, with no times. For the first ones, lower endTime. For others, give the "
+                  "study a [time] table");
   }
 
   // The number of output times up to the study's own end, if no field goes on so long; or 0.

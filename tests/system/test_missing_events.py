@@ -18,7 +18,7 @@ with quorra.attach([0, 1]) as run:
 
 def warnings_of(cluster: Cluster) -> dict[str, str]:
     cluster.quorra("export")
-    files = {
+    files: dict[str, list[str]] = {
         "level.tif": ["--map", "depth_today_rp100_level", "--step", "0"],
         "outline.gpkg": ["--map", "depth_today_rp100_level", "--above", "0.1"],
         "gauges.csv": [],

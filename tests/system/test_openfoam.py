@@ -78,7 +78,10 @@ def sending(field: str, *makers: str) -> str:
 def test_a_field_is_out_of_date_if_what_it_is_made_from_is(tmp_path: Path):
     size = "mag; field vorticity"
     seldom = "vorticity; executeControl timeStep; executeInterval 7; writeControl none"
+    near = "nearWallFields; fields ((p pNear)); patches (walls); distance 0.02"
     expected = {
+        sending("pNear", near): "",
+        sending("pNear", near + "; timeEnd 0.02"): "pNear has not been computed",
         sending("mag(vorticity)", "vorticity", size): "",
         sending("mag(U)", "mag; field U"): "",
         sending("mag(U)", "mag; field U", "limitFields; fields (U); limit max; max 1e9"): "",

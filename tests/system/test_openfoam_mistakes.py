@@ -12,6 +12,7 @@ from support.cluster import ROOT
 from support.given_values import counted_runs
 from support.openfoam import dam_break, edit_controls, keep_own_output, own_output
 from support.solvers import attempts_at
+from system.test_openfoam import controls, endings, short_study
 
 
 def steady_study(home: Path, runs: list[str], must_converge: bool) -> list[int]:
@@ -160,7 +161,7 @@ def test_an_edit_of_the_times_does_not_mix_two_times_in_a_map(
         if not had_times:
             del cluster.study["time"]
             cluster.revise({})
-        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.2;")
+        edit_controls(tmp_path / "case", r"endTime +1;", f"endTime {0.2 if had_times else 0.1};")
         cluster.run()
         cluster.revise({"time": {"start": 0.1, "step": 0.1, "units": "s"}})
         cluster.revise({"runs": {"count": 2}})
@@ -215,3 +216,14 @@ def test_a_moving_openfoam_mesh_counts_only_if_that_is_meant(tmp_path: Path) -> 
         cluster.run(check=False)
         assert sorted(counted_runs(cluster.up())) == [0, 2]
         assert "the mesh moves" in next(cluster.dir.glob("runs/1/*/solver.log")).read_text()
+
+
+@pytest.mark.timeout(900)
+def test_a_study_without_times_is_not_given_the_start_of_a_longer_case(tmp_path: Path) -> None:
+    with short_study(
+        tmp_path, ["interFoam", controls("^endTime.*", "endTime 0.2;") + " && interFoam"]
+    ) as cluster:
+        del cluster.study["time"]
+        cluster.revise({})
+        fitting, longer = endings(cluster)
+    assert fitting == "" and "has 4 output times" in longer

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import math
 from pathlib import Path, PurePosixPath
 from typing import Any, Iterator
@@ -16,6 +17,7 @@ from quorra.feed.beside import Places, cells_before_ghosts
 from quorra.feed.decoding import Surroundings, Variable, group_attributes_of_hdf5, is_fill
 from quorra.feed.grid import Coordinate, Dimension, Grid, are_indices
 from quorra.feed.hdf5_sources import is_hdf5
+from quorra.feed.hdf5_storage import steps_written
 from quorra.feed.meshes import Mesh, Sought, mesh_of_grid
 from quorra.feed.output import Output, Step, Wanted, When, from_here, no_cells_in
 from quorra.feed.timeline import times_of
@@ -115,6 +117,10 @@ class _ArrayFile(Output):
         """That axis's own coordinate."""
         raise NotImplementedError
 
+    def _steps_written(self, array: Variable, axis: int) -> int:
+        """As far as the file shows."""
+        raise NotImplementedError
+
     def close(self) -> None:
         self._file.close()
 
@@ -139,7 +145,8 @@ class _ArrayFile(Output):
         rows = quantities.rows_of(array, time.size) if time and time.role != "time" else []
         times = [When()] * len(rows) or times_of(around, time or Dimension("", 1))
         moves, stored = True, _stored_steps(array, axis, wanted.fill_value)
-        for step, when in enumerate(times):
+        written = None if axis is None else self._steps_written(array, axis)
+        for step, when in enumerate(itertools.islice(times, written or None)):
             if moves:
                 places = Places(around, sizes, time, step, wanted)
                 marks = places.landmarks()
@@ -369,6 +376,9 @@ class Hdf5(_ArrayFile):
             return Variable.of_hdf5(scales[0])
         return array if array.axes == (array.name,) else None
 
+    def _steps_written(self, array: Variable, axis: int) -> int:
+        return steps_written(array.stored, axis)
+
     def _group_attributes(self, array: Variable) -> Iterator[dict[str, Any]]:
         return group_attributes_of_hdf5(self._file, array)
 
@@ -419,6 +429,19 @@ class Netcdf(_ArrayFile):
 
     def _scale(self, array: Variable, axis: int) -> Variable | None:
         return self._find(array.axes[axis], array)
+
+    def _steps_written(self, array: Variable, axis: int) -> int:
+        """Only a last step with no value can be unwritten, and only the HDF5 below shows that."""
+        steps = array.stored.shape[axis]
+        if steps < 2 or not self._file.data_model.startswith("NETCDF4"):
+            return steps
+        if np.ma.count(array.read((*[slice(None)] * axis, steps - 1))):
+            return steps
+        import h5py
+
+        with h5py.File(from_here(self.path), "r") as file:
+            dataset = file[array.group].get(f"_nc4_non_coord_{array.name}")
+            return steps_written(dataset or file[array.group][array.name], axis)
 
     def _group_attributes(self, array: Variable) -> Iterator[dict[str, Any]]:
         return map(vars, self._groups_of(array))

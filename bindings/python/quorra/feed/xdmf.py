@@ -17,6 +17,7 @@ import numpy as np
 from quorra._arrays import holds
 from quorra.errors import BadInput
 from quorra.feed.decoding import Variable, group_attributes_of_hdf5
+from quorra.feed.hdf5_storage import steps_written
 from quorra.feed.meshes import Block, Mesh, Sought, mesh_of
 from quorra.feed.output import Output, Part, Step, Wanted, When, from_here
 from quorra.feed.quantities import are_unlike, units_of
@@ -35,15 +36,29 @@ _CORNERS = {
     "hexahedron": 8,
 }
 _SOLIDS = "tet", "pyramid", "wedge", "hex"
-_OPERATORS: dict[type, Callable[..., Any]] = {
-    ast.Add: np.add,
-    ast.Sub: np.subtract,
-    ast.Mult: np.multiply,
-    ast.Div: np.divide,
+
+
+def _keeping_infinities(function: Callable[..., Any]) -> Callable[..., Any]:
+    """np.ma masks a result that is not finite, so a run that has diverged would seem dry."""
+
+    def keeping(*operands: Any) -> Any:
+        diverged = sum(np.isinf(np.ma.filled(one, 0)) for one in operands)
+        with np.errstate(invalid="ignore"):
+            return np.ma.where(diverged, np.inf, function(*operands))
+
+    return keeping
+
+
+_OPERATORS = {
+    ast.Add: _keeping_infinities(np.ma.add),
+    ast.Sub: _keeping_infinities(np.ma.subtract),
+    ast.Mult: _keeping_infinities(np.ma.multiply),
+    ast.Div: _keeping_infinities(np.ma.divide),
 }
 _FUNCTIONS: dict[str, Callable[..., Any]] = {
-    "sqrt": np.sqrt,
-    "abs": np.abs,
+    "sqrt": _keeping_infinities(np.ma.sqrt),
+    "abs": np.ma.abs,
+    "join": lambda *parts: np.ma.column_stack(parts),
 }
 
 
@@ -61,16 +76,6 @@ def _words_in(numbers: str | None) -> list[str]:
     return with_plain_numbers(f" {numbers or ''} ".encode()).decode().split()
 
 
-def _applied(function: Callable[..., Any], parts: list[Any]) -> Any:
-    """Missing or infinite wherever a part is. NumPy's masked arithmetic would hide an infinity."""
-    known = [np.ma.filled(one, 0) for one in parts]
-    with np.errstate(all="ignore"):
-        values = function(*known)
-    diverged = functools.reduce(np.logical_or, map(np.isinf, known))
-    missing = functools.reduce(np.logical_or, map(np.ma.getmaskarray, parts))
-    return np.ma.array(np.where(diverged, np.inf, values), mask=missing & ~diverged)
-
-
 def _value_of(node: ast.expr, items: list[Any]) -> Any:
     """Of a Function, whose $0 is spelt _0. Raises KeyError if it is not plain arithmetic."""
     if isinstance(node, ast.Name):
@@ -78,12 +83,9 @@ def _value_of(node: ast.expr, items: list[Any]) -> Any:
     if isinstance(node, ast.Constant):
         return float(node.value)
     if isinstance(node, ast.BinOp):
-        return _applied(
-            _OPERATORS[type(node.op)], [_value_of(one, items) for one in (node.left, node.right)]
-        )
+        return _OPERATORS[type(node.op)](_value_of(node.left, items), _value_of(node.right, items))
     if isinstance(node, ast.Call) and isinstance(node.func, ast.Name):
-        name, parts = node.func.id.lower(), [_value_of(one, items) for one in node.args]
-        return np.ma.column_stack(parts) if name == "join" else _applied(_FUNCTIONS[name], parts)
+        return _FUNCTIONS[node.func.id.lower()](*(_value_of(one, items) for one in node.args))
     raise KeyError(node)
 
 
@@ -112,7 +114,7 @@ class Xdmf(Output):
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         whole, grids = self._grids_with(wanted)
         listed = self._listed_times(whole)
-        for step, grid in enumerate(grids):
+        for step, grid in enumerate(grids[: self._steps_written(grids, wanted.name) or None]):
             arrays = self._arrays(grid, wanted.name)
             if not arrays:
                 raise self.lacks(wanted, (one.get("Name", "") for one in grid.findall("Attribute")))
@@ -140,6 +142,24 @@ class Xdmf(Output):
             values = values if wanted.vector else values.ravel()
             own_ids = self._read(ids[place]).ravel()[rows] if is_partial else None
             yield Step(values, centres, when, corners, units=units, hints=hints, ids=own_ids)
+
+    def _steps_written(self, grids: list[Element], name: str) -> int:
+        """The description may have been written first, with all the steps."""
+        for count in range(len(grids), 0, -1):
+            arrays = [one for _, one in self._arrays(grids[count - 1], name)]
+            if not arrays or any(map(self._is_written, arrays)):
+                return count
+        return 0
+
+    def _is_written(self, item: Element, row: int = 0) -> bool:
+        """Whether it has stored anything from that row on."""
+        inner = [*map(self._followed, item.findall("DataItem"))]
+        if item.get("ItemType", item.get("Type")) == "HyperSlab" and len(inner) == 2:
+            return self._is_written(inner[1], self._slices(inner[0], "slab")[0].start)
+        if inner or item.get("Format") != "HDF":
+            return not inner or any(map(self._is_written, inner))
+        with self._dataset(item) as dataset:
+            return not dataset.stored.shape or row < steps_written(dataset.stored, 0)
 
     def _included_by(self, grid: Element) -> Iterator[Element]:
         """The grid whose mesh it shares."""
@@ -309,54 +329,70 @@ class Xdmf(Output):
             raise self._unread(f"its {owner.get('Name', owner.tag)} is not one array")
         return self._item(items[0], owner.get("Name", owner.tag), wanted)
 
-    def _item(self, item: Element, name: str, wanted: Wanted | None) -> Any:
-        fill_value, mark = (wanted.fill_value, wanted.dry_mark) if wanted else (None, None)
+    def _item(self, item: Element, name: str, wanted: Wanted | None, index: Any = ()) -> Any:
+        """`index` has a slice for each axis to cut, and may have some to spare."""
         kind = item.get("ItemType", item.get("Type", "Uniform"))
         if kind == "Uniform":
-            return self._plain(item, name, fill_value)
+            return self._plain(item, name, wanted and wanted.fill_value, index)
         inner = [*map(self._followed, item.findall("DataItem"))]
         if kind == "HyperSlab" and len(inner) == 2:
-            return self._slab(inner[0], self._item(inner[1], name, wanted), name)
-        if kind != "Function":
+            whole = self._slab(inner[0], inner[1], name, wanted)
+        elif kind == "Function":
+            whole = self._function(item.get("Function", "").strip(), inner, name, wanted)
+        else:
             raise self._unread(f"its {name} is a {kind}")
-        parts = []
-        for one in inner:
-            part = np.squeeze(self._item(one, name, wanted))
-            is_dry = holds(np.ma.getdata(part), [fill_value, mark])
-            parts.append(np.ma.array(part, float, mask=is_dry))
-        formula = item.get("Function", "").strip()
+        return whole[index[: whole.ndim]]
+
+    def _function(
+        self, formula: str, inner: list[Element], name: str, wanted: Wanted | None
+    ) -> Any:
+        parts = [np.squeeze(self._item(one, name, wanted)) for one in inner]
+        mark = wanted and wanted.dry_mark  # which is no number to compute with
+        parts = [
+            np.ma.masked_where(holds(np.ma.getdata(it), [mark]), it).astype(float) for it in parts
+        ]
         try:
-            return _value_of(ast.parse(formula.replace("$", "_"), mode="eval").body, parts)
+            values = _value_of(ast.parse(formula.replace("$", "_"), mode="eval").body, parts)
         except (SyntaxError, LookupError, TypeError, ValueError):
             raise self._unread(f"its {name} is {formula}, which is not plain arithmetic") from None
+        return values if np.ma.is_masked(values) else np.ma.getdata(values)
 
-    def _slab(self, choice: Element, whole: Any, name: str) -> Any:
-        """`choice` has a start, a stride and a count for each axis. BASEMENT adds an axis of 1."""
+    def _slices(self, choice: Element, name: str) -> tuple[slice, ...]:
+        """`choice` has a start, a stride and a count for each axis."""
         is_text = choice.get("Format", "XML") == "XML"
-        numbers = _words_in(choice.text) if is_text else self._plain(choice, name, None)
+        numbers = _words_in(choice.text) if is_text else self._plain(choice, name, None, ())
         starts, strides, counts = np.array(numbers, float).astype(int).reshape(3, -1)
-        whole = whole.reshape(whole.shape + (1,) * (len(starts) - whole.ndim))
-        slab = whole[tuple(map(slice, starts, starts + strides * counts, strides))]
-        if slab.shape != tuple(counts):
-            raise self._unread(f"its {name} takes {counts} values from an array of {whole.shape}")
+        return tuple(map(slice, starts, starts + strides * counts, strides))
+
+    def _slab(self, choice: Element, whole: Element, name: str, wanted: Wanted | None) -> Any:
+        """BASEMENT adds an axis of 1."""
+        slices = self._slices(choice, name)
+        slab = self._item(whole, name, wanted, slices)
+        spare = slices[slab.ndim :]
+        slab = slab.reshape(slab.shape + (1,) * len(spare))[(..., *spare)]
+        counts = tuple(int((one.stop - one.start) // one.step) for one in slices)
+        if slab.shape != counts:
+            raise self._unread(
+                f"its {name} takes {counts} values from an array that has {slab.shape} there"
+            )
         return np.squeeze(slab) if slab.size > 1 else slab.ravel()
 
-    def _plain(self, item: Element, name: str, fill_value: float | None) -> Any:
+    def _plain(self, item: Element, name: str, fill_value: float | None, index: Any) -> Any:
         if item.get("Format") == "HDF":
             with self._dataset(item) as dataset:
-                return dataset.read(fill_value=fill_value)
+                return dataset.read(index[: dataset.stored.ndim], fill_value)
         kind = item.get("NumberType") or item.get("DataType") or "Float"
         size = 1 if "Char" in kind else item.get("Precision", 4)
         stored = np.dtype(f"{_BYTE_ORDERS[item.get('Endian', 'Native')]}{_KINDS[kind]}{size}")
-        shape = [int(one) for one in item.attrib["Dimensions"].split()]
+        shape = tuple(int(one) for one in item.attrib["Dimensions"].split())
         if item.get("Format", "XML") == "XML":
-            values = np.array(_words_in(item.text), float)
+            values = np.array(_words_in(item.text), float).astype(stored).reshape(shape)
         elif item.get("Format") == "Binary" and item.get("Compression", "Raw") == "Raw":
             offset = int(item.get("Seek", 0))
-            values = np.fromfile(self._place_of(item)[0], stored, np.prod(shape), offset=offset)
+            values = np.memmap(self._place_of(item)[0], stored, "r", offset, shape)
         else:
             raise self._unread(f"its {name} is in an unknown format")
-        return values.astype(stored.newbyteorder("=")).reshape(shape)
+        return Variable(name, np.array(values[index[: len(shape)]]), {}).read(..., fill_value)
 
     def _unread(self, why: str) -> BadInput:
         return BadInput(f"cannot read {self.path}: {why}.\n  Name its HDF5 files instead.")
