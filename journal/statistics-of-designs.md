@@ -19,6 +19,7 @@ Each figure is from 400 trials of 1,000 events, in 5, 20 or 50 strata (`Stratifi
 The second rule's two changes were made together, and were shaped on those cases. So it was then tried on five other laws, through real servers, with 10 strata and 500 trials each:
 a heavy-tailed flood with a lognormal factor, the same over high ground, a levee with a fragility curve, a blockage in 1% of events, and added noise from Student's t with 3 degrees of freedom.
 At 10, 100 and 10,000 years, 14 of the 15 cases had 95% to 100%. Student's noise at 10,000 years had **81%**: that level comes from outliers of frequent events, which the runs seldom show.
+[A later measurement](coverage-of-intervals.md) led to a longer reach for such levels.
 
 It is a key of `[weights]`, and not an option of a question, so that the page, the report and a live dataset get it too.
 

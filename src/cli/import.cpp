@@ -10,6 +10,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/files.h"
+#include "study/config/parse_toml.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
 #include "study/directory/trust.h"
@@ -40,11 +41,8 @@ std::string contents_of(const std::string& file) {
   return std::move(*text);
 }
 
-toml::table keys_in(const std::string& file) try {
-  return file.empty() ? toml::table() : toml::parse(contents_of(file));
-} catch (const toml::parse_error& mistake) {
-  throw UserError(
-      fmt::format("{}:{}: {}.", file, mistake.source().begin.line, mistake.description()));
+toml::table keys_in(const std::string& file) {
+  return file.empty() ? toml::table() : study::parse_toml(contents_of(file), file);
 }
 
 // The names, and then the rows.

@@ -166,6 +166,10 @@ int launch_to_the_end(const Launching& launching) {
   cluster::Restarter restarter(launching.roster.directory(), launching.roster);
   try {
     return launch_and_report(launching, restarter);
+  } catch (const api::NoRoom& error) {
+    fmt::print(stderr, "error: {}\nThe report is in {}\n", error.what(),
+               (launching.roster.directory().path() / study::Entry::kReport).string());
+    return Command::kIncomplete;
   } catch (const std::runtime_error&) {
     // Whatever went wrong, it may be because another host has gone on, or has finished the study.
     try {

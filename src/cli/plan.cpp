@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "api/export/export.h"
 #include "cli/command.h"
 #include "cli/operate/pilot.h"
 #include "cli/report/table.h"
@@ -165,6 +166,8 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
                       {"typical", one.measured.mean()},
                       {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
   }
+  const double maps = double(api::maps_file_bytes(study, layout));
+  const study::Machine here = study::this_machine(".");
   json plan = {
       {"run_bytes", double(layout.run_bytes({0, layout.shards()}))},
       {"run_sent_bytes", needs.run},
@@ -187,6 +190,7 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"rank_retry_disk_bytes", disk(ranks, ample.log_ratio, overflow)},
       {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
       {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
+      {"maps_file_bytes", maps},
       {"rank_pinned_disk_bytes", pinned_disk(study, needs, runs_per_s)},
       {"rank_handoff_bytes", study.server.handoff_disk ? ample.handoffs : ample.usual_handoffs},
       // Each copy that the lost rank held has a keeper among the others.
@@ -212,7 +216,8 @@ json plan_of(const study::Study& study, const Options& options, const std::strin
       {"stopping", study::stopping_statement(study)},
       {"assumptions", assumptions_of(study, layout, of_pilot)},
       {"warnings", advice_from_pilot(study)},
-      {"disk_warning", study::disk_warning(study, needs, study::this_machine("."), {ranks, ranks})},
+      {"disk_warning", study::disk_warning(study, needs, here, {ranks, ranks}) +
+                           study::maps_warning(study, needs, here, {ranks, ranks}, maps)},
       {"why_not_on_this_machine", why_not_here(as_started, planned, memory)}};
   const double of_planned =
       planned.logged_as_sent > 0 ? needs.logged_as_sent / planned.logged_as_sent : 1;
@@ -280,6 +285,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
            {"  more disk, while readers pin epochs", size("rank_pinned_disk_bytes"), ""},
            {"  disk for handoffs, if there is room", size("rank_handoff_bytes"), ""},
            {"  handoffs, each minute of a rank's repair", size("rank_outage_bytes_per_minute"), ""},
+           {"  maps.nc, twice while it is replaced", "", size("maps_file_bytes")},
            each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
            {"  flows", "", shown(plan["flows"])},
            {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));

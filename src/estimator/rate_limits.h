@@ -15,8 +15,8 @@ double gamma_limit(double sum, double variance, double deviations);
 // Higher values are worse. No bit of it depends on the order of the runs.
 class StratifiedLevel {
  public:
-  // Both have an entry for each place in the manifest. Strata may have any numbers.
-  StratifiedLevel(std::span<const uint32_t> strata, std::span<const Weight> weights);
+  // `weights` and `exponent` are a Weighting's. Throws UserError unless the strata suit them.
+  StratifiedLevel(const Strata& strata, std::span<const Weight> weights, int exponent);
 
   struct Event {
     double value;
@@ -27,7 +27,7 @@ class StratifiedLevel {
   void assign(std::span<const Event> wet, double dry, double largest);
 
   // The lower and the upper end, for the level that is reached with this weight.
-  std::pair<double, double> interval(double weight, double missing) const;
+  std::pair<double, double> interval(double weight) const;
 
  private:
   struct Sums {
@@ -35,15 +35,23 @@ class StratifiedLevel {
     void add(double weight) { runs += 1, weights += weight, squares += weight * weight; }
   };
   struct Stratum {
-    Sums all;
+    Sums counted, missing;
+    double drawn = 0;  // with the events that fail a condition
     double heaviest = 0;
-    double runs_through = 0;  // in the strata that are no heavier
+    double runs_through = 0;  // that are not missing, in the strata that are no heavier
     double variance_of(const Sums& some) const;
   };
   struct Point {  // of the hazard curve
     double value;
-    double least_at_or_above, most_above;  // limits of the weight
+    double above, variance;  // of the weight, with the missing events
+    double next;             // the weight of the event that might be the next to pass it
+    double least_at_or_above = 0;
   };
+  struct Tail {  // of one stratum's measured values
+    double highest = 0, spread = 0;
+    int count = 0;
+  };
+  struct Passed;
   struct Entry {
     double value;
     uint32_t stratum;
@@ -51,8 +59,9 @@ class StratifiedLevel {
   };
 
   std::vector<Entry> entries_of(std::span<const Event> wet, double dry) const;
+  void find_tails(std::span<const Entry> measured);
   // For each stratum, a value that one more of its events might reach, and its weight.
-  std::vector<std::pair<double, double>> reaches(std::span<const Entry> measured) const;
+  std::vector<std::pair<double, double>> reaches(double weight) const;
 
   // The heaviest event that might be next, after so many from this stratum and lighter ones.
   double next_after(uint32_t stratum, double events) const;
@@ -60,7 +69,8 @@ class StratifiedLevel {
   std::vector<uint32_t> stratum_of_;  // each run
   std::vector<Weight> weights_;
   std::vector<Stratum> strata_;  // the lightest first
-  std::vector<Point> curve_;     // the worst first
+  std::vector<Tail> tails_;
+  std::vector<Point> curve_;  // the worst first
 };
 
 }  // namespace quorra::estimator

@@ -31,6 +31,7 @@ WeightedSeries<Real>::WeightedSeries(const MapQuestion& question, const Weightin
     : rates_(weighting.rates(runs)),
       weights_(weighting.weights(runs)),
       missing_(weighting.missing),
+      missing_squares_(weighting.missing_squares),
       exponent_(weighting.exponent),
       rounded_(kNarrowed<Real> && question.rounded),
       wants_confidence_(std::ranges::any_of(question.planes, is_confidence)),
@@ -53,7 +54,7 @@ WeightedSeries<Real>::WeightedSeries(const MapQuestion& question, const Weightin
   if (!ascending.empty()) lightest_ = ascending.front(), heaviest_ = ascending.back();
   if (const ByteView strata = bytes_of(weighting.strata.view());
       wants_confidence_ && !strata.empty())
-    strata_.emplace(decode<std::vector<uint32_t>>(strata), weights_);
+    strata_.emplace(decode<Strata>(strata), weights_, exponent_);
 }
 
 template <class Real>
@@ -203,8 +204,10 @@ std::pair<Real, Real> WeightedSeries<Real>::confidence(double weight) {
   const auto heaviest = double(heaviest_);
   double sum = 0, squares = 0;
   for (const auto& [key, own] : sorted_) {
-    const double most = gamma_limit(sum + heaviest, squares + heaviest * heaviest, kDeviations);
-    if (most + double(missing_) < weight) severe = to_value<Real>(key);
+    // The missing runs may all be worse, and how many there are is a matter of chance too.
+    const double most = gamma_limit(sum + double(missing_) + heaviest,
+                                    squares + missing_squares_ + heaviest * heaviest, kDeviations);
+    if (most < weight) severe = to_value<Real>(key);
     if (own > 0) {
       sum += double(own), squares += double(own) * double(own);
     } else {  // all the dry runs at once
@@ -226,7 +229,7 @@ std::pair<Real, Real> WeightedSeries<Real>::stratified_confidence(StratifiedLeve
     for (const auto [key, run] : wet_) events_.push_back({sign * to_value<Real>(key), run});
     strata.assign(events_, sign * to_value<Real>(dry_), std::numeric_limits<Real>::max());
   }
-  const auto [mild, severe] = strata.interval(weight, double(missing_));
+  const auto [mild, severe] = strata.interval(weight);
   return {Real(sign * mild), Real(sign * severe)};
 }
 

@@ -63,6 +63,7 @@ class WeightedSeries {
   const std::vector<double> rates_;
   const std::vector<Weight> weights_;
   const Weight missing_;
+  const double missing_squares_;
   const int exponent_;
   const bool rounded_, wants_confidence_, from_below_;
   Weight counted_ = 0, lightest_ = 0, heaviest_ = 0;

@@ -31,6 +31,7 @@ Weighting Weighting::of(std::span<const double> counted, std::span<const double>
   };
   weighting.exponent += int(std::bit_width(sum(counted) + sum(missing))) - kBitsOfSum;
   weighting.missing = sum(missing);
+  for (const double rate : missing) weighting.missing_squares += std::pow(double(whole(rate)), 2);
   weighting.packed = SharedText(std::string(text_of(std::as_bytes(counted))));
   return weighting;
 }

@@ -8,6 +8,8 @@
 #include <regex>
 #include <vector>
 
+#include "platform/base/errors.h"
+
 namespace quorra::study {
 namespace {
 
@@ -91,6 +93,11 @@ double seconds_at(const std::string& date) {
 }  // namespace
 
 TimeUnits::TimeUnits(const std::string& text) : plain(text), standard(text) {
+  constexpr size_t kLongest = 500;  // std::regex takes stack for every letter
+  if (text.size() > kLongest) {
+    throw UserError(fmt::format("the units \"{:.30}...\" have over {} letters.\n  Shorten them.",
+                                text, kLongest));
+  }
   static const std::regex kOrigin(R"(\s(since|after|from)\s+)", std::regex::icase);
   static const std::regex kLikeADate(  // unlike "the 1953 breach"
       R"(^-?\d|\d\D+\d|^(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\W*\d{4}$)",

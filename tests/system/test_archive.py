@@ -119,6 +119,18 @@ def test_an_archive_gives_the_same_exports_as_its_study(archive: Path, name: str
     assert contents_of(archive.parent / name) == contents_of(archive.parent / "of_study" / name)
 
 
+def test_an_archive_of_one_step_keeps_that_steps_number(make_cluster: MakeCluster) -> None:
+    fields = {"depth": {}, "peak": {"derive": "peak", "from": "depth"}}
+    study = {"cells": 4, "steps": 3, "gauges": [1], "mesh": {"shape": [2, 2]}, "fields": fields}
+    cluster = make_cluster(study | {"runs": {"count": 1}})
+    send_runs(cluster.up(), np.ones((1, 3, 4)))
+    cluster.quorra("export", one_step := cluster.home / "step.nc", "--step", "2")
+    for name, *options in ["a.csv"], ["b.csv", "--each-run"], ["c.gpkg", "--map=d*", "--above=0"]:
+        cluster.quorra("export", right := cluster.home / f"right-{name}", *options, "--step", "2")
+        quorra_alone("export", "--from", one_step, cluster.home / name, *options)
+        assert contents_of(cluster.home / name) == contents_of(right)
+
+
 def test_python_opens_it(archive: Path) -> None:
     maps = quorra.open(archive, percentiles=95)
     assert_array_equal(maps.peak, [percentile(PEAK, 95)])

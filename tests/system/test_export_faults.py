@@ -2,11 +2,15 @@
 
 import errno
 import os
+import subprocess
 from pathlib import Path
+from typing import Any
 
-from support.cluster import MakeCluster
+from support.cluster import QUORRA, Cluster, MakeCluster
+from support.mounts import Mount
 from support.preload import FailingCalls
-from support.studies import play
+from support.studies import play, solver
+from support.synthetic import Ensemble
 
 
 def test_a_spent_quota_is_named_and_changes_no_file(
@@ -38,3 +42,19 @@ def test_a_spent_quota_is_named_and_changes_no_file(
             complaint = cluster.quorra("export", *arguments, check=False).stderr
         outcomes[name] = os.strerror(errno.EDQUOT) in complaint, files() == before
     assert outcomes == dict.fromkeys(exports, (True, True))
+
+
+def test_a_study_whose_maps_do_not_fit_is_warned_of_and_has_its_report(
+    mount: Mount, tmp_path: Path
+) -> None:
+    percentiles = list(range(1, 100))
+    command = solver(ensemble=Ensemble("lognormal", cells=50_000, steps=4, seed=5))
+    study: dict[str, Any] = {"cells": 50_000, "steps": 4, "percentiles": percentiles}
+    study |= {"fields": {"depth": {"absolute_error": 1}}, "runs": {"count": 2, "command": command}}
+    with Cluster(mount(tmp_path / "disk", 300e6), study) as cluster:
+        words = [str(QUORRA), "plan", str(cluster.study_file)]
+        plan = subprocess.run(words, cwd=cluster.home, capture_output=True, text=True).stdout
+        assert "it may fit" in plan and "maps.nc will need 3" in plan
+        done = cluster.quorra("run", cluster.study_file, check=False)
+        assert done.returncode == 1 and "maps.nc will need" in done.stderr, done.stderr
+        assert "2 of 2 runs counted" in (cluster.dir / "report.txt").read_text()

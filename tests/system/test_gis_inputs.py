@@ -177,6 +177,13 @@ def test_features_can_be_told_apart(cluster: Cluster, columns: Any, right: list[
     assert ("2 features are called Inn" in answer.attrs.get("warning", "")) == ("Inn" in right)
 
 
+def test_a_long_name_is_written_as_text(cluster: Cluster) -> None:
+    Path("places.csv").write_text(f"name,x,y\na;{' ' * 100_000}-b;{' ' * 100_000}c,2,2\n")
+    files = Path("table.csv").absolute(), "--at", Path("places.csv").absolute()
+    cluster.quorra("export", *files, "--field", "flume")
+    assert "a;' " in Path("table.csv").read_text()
+
+
 def test_a_shapefile_may_be_zipped_and_have_an_unstated_encoding(cluster: Cluster) -> None:
     columns: Any = {"name": ["Mühle"], "worth": [0.5], "Straße": ["x"]}
     save_layer("mill.shp", ["POINT (12 7)"], options=["ENCODING=ISO-8859-1"], **columns)

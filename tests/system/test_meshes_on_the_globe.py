@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Any
 
+import meshio
 import numpy as np
 import pytest
 import xarray
@@ -134,3 +135,20 @@ def test_a_seam_does_not_loosen_the_check_of_the_mesh(
     study += 'mesh = {file = "mesh.nc", units = "degrees"}'
     done = preview(tmp_path, "--field=h=a.nc", study=study)
     assert (done.returncode == 0) == counts != ("not the study's" in done.stderr), done.stderr
+
+
+@pytest.mark.parametrize("at", ["cells", "nodes"])
+def test_no_cell_is_drawn_across_the_world(make_cluster: MakeCluster, page: Any, at: str) -> None:
+    nodes, faces, centres = belt(-180)
+    longitudes = wrapped((centres if at == "cells" else nodes)[:, 0])
+    cluster = study_of(make_cluster, len(longitudes), at)
+    ugrid(cluster.home / "a.nc", nodes, faces, longitudes)
+    cluster.quorra("run", cluster.study_file)
+    shown = meshio.read(export(cluster, "a.xmf", "--map=depth_max"))
+    corners = shown.points[shown.cells[0].data, 0]
+    assert (np.ptp(corners, axis=1) == 10).all()
+    if at == "nodes":
+        assert (shown.point_data["depth_max"] == wrapped(shown.points[:, 0])).all()
+    page.open(Path(export(cluster, "a.html", "--map=depth_max")).as_uri())
+    values = [page.point_at(x, 0.505).value for x in (0.2, 0.4, 0.6, 0.8)]
+    assert (np.diff(values) > 50).all(), values

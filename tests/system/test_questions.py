@@ -359,3 +359,19 @@ def test_the_plan_recommends_keeping_the_fields_that_are_cheap(make_cluster: Mak
     assert advice(1000, 4, keep_values=True) == ""
     assert advice(8_000_000, 4) == ""  # a fifth of the runs
     assert advice(8_000_000, 120) == "peak (32 GB)"
+
+
+def test_an_expressions_bounds_hold_for_doubles_that_were_kept_as_floats(
+    make_cluster: MakeCluster,
+) -> None:
+    level = np.random.default_rng(1).uniform(1250, 1252, (1, 1, 5000))
+    field = {"keep_values": True, "absolute_error": 0.01, "thresholds": [1251.003]}
+    study = {"cells": level.size, "steps": 1, "fields": {"depth": field}, "runs": {"count": 1}}
+    cluster = make_cluster(study).up()
+    with quorra.attach(np.arange(level.size), dir=cluster.dir, run=0) as run:
+        run.send("depth", 0, level[0, 0])
+    texts = {"head": "depth - 1250", "same": "depth", "over": "depth > 1251.003"}
+    answer = quorra.ask(cluster.dir, expressions=texts, percentiles=50)
+    for name, right in {"head": level - 1250, "same": level, "over": level > 1251.003}.items():
+        assert ((answer[f"{name}_lower"] <= right) & (right <= answer[f"{name}_upper"])).all()
+    assert (answer.over_lower != answer.over_upper).sum() < 3

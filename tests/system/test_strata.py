@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 import pytest
 import xarray
-from numpy.testing import assert_array_equal
+from numpy.testing import assert_allclose, assert_array_equal
 
 import quorra
 from support.cluster import Cluster, MakeCluster
@@ -32,6 +32,7 @@ def stratified(make_cluster: MakeCluster, **weights: Any) -> Cluster:
     tables = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"], **weights}}
     cluster = make_cluster(study | tables | ONE_RANK | {"runs": {"count": RUNS}})
     table = {"band": [f"band {one}" for one in STRATUM], "chance": CHANCE, "rate": RATE}
+    table["luck"] = np.random.default_rng(1).random(RUNS)
     spellings = ["{}", "{}.0", "Band {}", "band {}"]
     table["typed"] = [
         spellings[run % 20 // 10 + run % 2 * 2].format(run % 10) for run in range(RUNS)
@@ -80,3 +81,28 @@ def test_a_column_that_has_no_strata_is_refused(
 ) -> None:
     cluster = stratified(make_cluster, strata=column)
     assert fault in cluster.quorra("up", cluster.study_file, check=False).stderr
+
+
+def test_a_condition_gives_the_interval_of_an_expression_that_is_mild_without_it(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = stratified(make_cluster, strata="band").up()
+    send_runs(cluster, DEPTH)
+    chosen = quorra.ask(cluster.dir, where="luck < 0.5", fields="depth")
+    both = quorra.ask(
+        cluster.dir, expressions={"both": "depth * (luck < 0.5)"}, sampling_error=True
+    )
+    assert_array_equal(interval(chosen, "depth")[:, :2], interval(both, "both")[:, :2])
+    assert np.isfinite(interval(chosen, "depth")[:, :2]).all()
+
+
+def test_a_rate_has_bounds_for_rounded_values_and_missing_runs(make_cluster: MakeCluster) -> None:
+    cluster = stratified(make_cluster).up()
+    send_runs(cluster, DEPTH, range(RUNS - 1))
+    levels = np.sort(DEPTH[:3, 0]) + 1e-4  # each is in the bin of a run's value
+    maps = quorra.ask(cluster.dir, where="run >= 0", thresholds=list(levels)).squeeze("step")
+    counted = np.array([RATE[:-1] @ (DEPTH[:-1] > level) for level in levels])
+    assert_allclose(maps.depth_rate_lower, counted, rtol=1e-6)
+    assert_allclose(maps.depth_rate_upper, counted + RATE[-1], rtol=1e-6)
+    assert (maps.rough_rate_lower <= maps.depth_rate_lower).all()
+    assert (maps.rough_rate_upper[:, 0] > maps.depth_rate_upper[:, 0]).all()

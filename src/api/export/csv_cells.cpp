@@ -29,7 +29,7 @@ std::string as_number(double value, const study::Field& field) {
 
 std::string step_cells(const Contents& contents, const study::FieldSpec& field, size_t step) {
   const auto& time = field.time;
-  return fmt::format("{},{},{}", contents.steps_skipped(field) + step,
+  return fmt::format("{},{},{}", contents.first_step(field) + step,
                      time ? fmt::format("{},{}", time->at(step), as_text(time->units)) : ",",
                      contents.epoch);
 }

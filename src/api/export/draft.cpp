@@ -147,8 +147,12 @@ void make_room(const fs::path& file, uint64_t bytes) {
   remove_abandoned(file, bytes > fs::space(folder).available ? 0s : kLongestIdleDraft);
   const uint64_t available = fs::space(folder).available;
   if (bytes <= available) return;
-  throw std::runtime_error(fmt::format("it needs {:.3g} GB, and its disk has {:.3g} GB free",
-                                       bytes / 1e9, available / 1e9));
+  throw NoRoom(fmt::format(
+      "cannot write {}: it needs {:.3g} GB, and its disk has {:.3g} GB free\n  No file was "
+      "changed, "
+      "and the results are safe. Make room, or export fewer maps, or to another disk. Python reads "
+      "a running study without this file, so `quorra up` is enough for that.",
+      file.string(), bytes / 1e9, available / 1e9));
 }
 
 }  // namespace quorra::api

@@ -61,7 +61,8 @@ class SetAside {
 
 void write_at(const Descriptor& file, uint64_t offset, ByteView bytes);
 
-// Throws unless the file's disk has so much free, once its abandoned drafts have been removed.
+// Throws NoRoom unless the file's disk has so much free, once its abandoned drafts have been
+// removed.
 void make_room(const std::filesystem::path& file, uint64_t bytes);
 
 }  // namespace quorra::api

@@ -30,8 +30,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kBestDeflation = 200;  // of maps that are dry everywhere
-
 // It differs once the file has been replaced.
 fs::file_time_type version_of(const fs::path& file) {
   std::error_code absent;
@@ -128,7 +126,7 @@ Contents plan_from(const Archive& archive, const WindowedStudy& part,
   };
   Contents contents =
       plan_contents({archive.study(), archive.layout(), mesh, false, false, archive.names_runs(),
-                     archive.has_total_indices(), std::bind_front(&Archive::lacks, &archive)},
+                     archive.has_total_indices(), std::bind_front(&Archive::lacks, &archive), true},
                     part, options, format_of(options));
   contents.saved_windows = archive.windows();
   archive.complete(contents);
@@ -191,9 +189,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                     .nearest = contents.nearest};
   }
   const fs::path arrays = format.arrays_of(options.file);
-  const bool is_deflated = format.create == create_netcdf && contents.has_footprints();
-  make_room(arrays,
-            format.has_maps() ? map_bytes(contents) / (is_deflated ? kBestDeflation : 1) : 0);
+  if (!options.only_report) make_room(arrays, least_file_bytes(contents));
   if (!contents.lacks_parameters) {
     const uint32_t planned = layout.estimator.planned_runs;
     contents.parameters = parameters_of(contents.runs.ids(), study, planned);
@@ -234,6 +230,27 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
     return options.with_errors ? survey_runs(directory, contents, hurry)
                                : std::vector<NotableRuns>();
   });
+  const auto conclude = [&] {
+    const nlohmann::json accuracy = judged.get();
+    if (!answer)
+      contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
+    return Exported{identity,
+                    published,
+                    study.runs.count,
+                    contents.epoch,
+                    contents.manifest.size(),
+                    contents.identity == identity &&
+                        contents.manifest.size() + contents.failed.size() >= contents.planned_runs,
+                    0,
+                    warning_about(contents),
+                    contents.verdict,
+                    contents.tolerance_verdict,
+                    accuracy,
+                    surveyed.get(),
+                    notable.get(),
+                    contents.nearest};
+  };
+  if (options.only_report) return conclude();
   const Draft draft(arrays,
                     is_maps_file(arrays, directory) ? study::mode_within(directory.path()) : 0644);
   const auto file =
@@ -241,11 +258,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   if (contents.gauge_values) fetch_gauge_values(client, contents, *file);
   if (answer) answer->write(contents, *file);
   if (format.has_maps() && !answer) fetch_maps(directory, contents, *file, options.progress, hurry);
-  const nlohmann::json accuracy = judged.get();
-  std::vector<MapErrors> errors = surveyed.get();
-  std::vector<NotableRuns> notable_runs = notable.get();
-  if (!answer)
-    contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
+  Exported done = conclude();
   file->close();
   if (format.create == create_netcdf) draft.seal();
   draft.sync();
@@ -257,21 +270,8 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   if (has_been_edited(client, published)) return std::nullopt;
   if (may_be_the_users && version_of(options.file) != replaces) check_destination(options);
   put_in_place(draft, format, contents);
-  return Exported{identity,
-                  published,
-                  study.runs.count,
-                  contents.epoch,
-                  contents.manifest.size(),
-                  contents.identity == identity &&
-                      contents.manifest.size() + contents.failed.size() >= contents.planned_runs,
-                  fs::file_size(reach(arrays)),
-                  warning_about(contents),
-                  contents.verdict,
-                  contents.tolerance_verdict,
-                  accuracy,
-                  std::move(errors),
-                  std::move(notable_runs),
-                  contents.nearest};
+  done.bytes = fs::file_size(reach(arrays));
+  return done;
 } catch (const ApiError& error) {
   // The servers refuse to go on with weights that they no longer have.
   if (error.temporary() || !has_been_edited(client, published)) throw;
@@ -302,11 +302,17 @@ Exported export_maps(const study::StudyDirectory& directory, const ExportOptions
                   options.file.string(), why.empty() ? error.what() : why));
 }
 
-ArchivePlan::ArchivePlan(const fs::path& file, const ExportOptions& options)
+ArchivePlan::ArchivePlan(const fs::path& file, const ExportOptions& options) try
     : archive(with_guards(file)),
       part(cut_down_to_window(archive.study(), choose_fields(archive.study(), options.fields),
                               options.window)),
-      contents(plan_from(archive, part, options)) {}
+      contents(plan_from(archive, part, options)) {
+} catch (const UserError&) {
+  throw;
+} catch (const std::exception& fault) {
+  throw UserError(fmt::format("{} cannot be read: {}.\n  Ask for the file as Quorra wrote it.",
+                              file.string(), fault.what()));
+}
 
 Exported export_archive(const fs::path& archive, const ExportOptions& options) try {
   const Format format = format_of(options);
@@ -324,9 +330,10 @@ Exported export_archive(const fs::path& archive, const ExportOptions& options) t
   check_destination(options);
   const ArchivePlan plan(archive, options);
   const Contents& contents = plan.contents;
-  make_room(arrays, format.has_maps() ? map_bytes(contents) : 0);
+  make_room(arrays, least_file_bytes(contents));
   const Draft draft(arrays);
-  const auto file = format.create(draft.path(), contents);
+  const auto file =
+      (is_table_of_totals(contents) ? create_table : format.create)(draft.path(), contents);
   plan.archive.write(contents, *file);
   file->close();
   draft.sync();

@@ -35,6 +35,7 @@ struct ExportOptions {
   bool each_run = false;        // in a CSV file, in place of the percentiles
   bool with_errors = false;     // fills Exported::errors and notable_runs, for a report
   bool only_nearest = false;    // fills Exported::nearest, and writes no file
+  bool only_report = false;     // fills all that a report needs, and writes no file
   Question question;
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
@@ -95,8 +96,16 @@ void check_options(const ExportOptions& options);
 // was.
 Exported export_maps(const study::StudyDirectory& directory, const ExportOptions& options);
 
-// The same from a NetCDF export, such as maps.nc, without its study. Only the file's own maps can
-// be had.
+// What it throws if the file's disk has too little free to begin.
+class NoRoom : public UserError {
+  using UserError::UserError;
+};
+
+// The room that the study's own maps.nc needs in the end. With footprints, it is the least.
+uint64_t maps_file_bytes(const study::Study& study, const study::Layout& layout);
+
+// As export_maps(), from a NetCDF export, such as maps.nc, without its study. Only the file's own
+// maps can be had.
 Exported export_archive(const std::filesystem::path& archive, const ExportOptions& options);
 
 // Where `quorra run` leaves the maps.

@@ -187,7 +187,7 @@ class GeopackageFile final : public WholeMaps {
         for (const Polygon& polygon :
              outliner_.above(values, map.blending, is_single ? float(level) : level)) {
           database_.run(insert, geometry_of(polygon, system_), level,
-                        contents().steps_skipped(map.field) + step, time, area_of(polygon));
+                        contents().first_step(map.field) + step, time, area_of(polygon));
         }
       }
     }

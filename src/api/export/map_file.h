@@ -204,6 +204,7 @@ struct Contents {
   study::ParameterTable failed_parameters;         // likewise
   std::vector<std::optional<study::Mesh>> meshes;  // by place, for those that have a file;
                                                    // and in XDMF, for any
+  std::vector<uint32_t> seam_nodes;   // in XDMF, from study::close_seam(), if values are on nodes
   std::optional<uint32_t> only_step;  // of the fields that have several, which are cut down to it
   std::map<std::string, std::vector<double>>
       at_gauges;                       // by field: [split][percentile][step][gauge]
@@ -232,6 +233,8 @@ struct Contents {
   NearRuns nearest;
   // By place, those of the archive that the maps come from, if they do.
   std::vector<std::optional<Window>> saved_windows;
+  std::map<std::string, uint32_t>
+      saved_steps;  // by field: the study's number for its first step there
   // Whether kept fields have the maps _min_run and _max_run.
   bool names_runs = false;
   bool has_total_indices = false;  // for the fields' inputs, in place of the first-order ones
@@ -346,6 +349,10 @@ struct Contents {
   uint32_t steps_skipped(const study::Field& field) const {
     const auto whole = std::ranges::find(study.fields, field.name, &study::Field::name);
     return whole->steps > 1 ? only_step.value_or(0) : 0;
+  }
+  // The number that its first step in the file has in the study, even by way of an archive.
+  uint32_t first_step(const study::Field& field) const {
+    return steps_skipped(field) + (saved_steps.empty() ? 0 : saved_steps.at(field.name));
   }
 };
 

@@ -14,7 +14,7 @@ namespace {
 
 // Raise it whenever the same study would be exported with other values, variables or labels. Every
 // older maps.nc is then out of date.
-constexpr std::string_view kContentsVersion = "v5-";
+constexpr std::string_view kContentsVersion = "v6-";
 
 // Empty unless the file is sound and whole.
 MapsIdentity identity_in_maps_file(const study::StudyDirectory& directory) {

@@ -6,6 +6,7 @@
 
 #include "api/export/flat_maps.h"
 #include "api/export/saved_page.h"
+#include "study/mesh/globe.h"
 
 namespace quorra::api {
 namespace {
@@ -36,7 +37,21 @@ void add_vertices(study::Mesh& mesh) {
   }
 }
 
-void keep_fields_with_gauges(Contents& contents) {
+bool is_bare_total(const Contents& contents, const study::FieldSpec& field) {
+  return contents.study.place_of(field).name == "total" && field.gauges.empty();
+}
+
+// Those with gauges. A study's totals are a question, but an archive has their figures.
+void keep_fields_for_table(Contents& contents, bool is_archive) {
+  const auto totals = std::ranges::count_if(
+      contents.fields, [&](const auto& field) { return is_bare_total(contents, field); });
+  const bool has_gauges =
+      std::ranges::any_of(contents.fields, [](const auto& field) { return !field.gauges.empty(); });
+  if (is_archive && totals > 0 && !has_gauges &&
+      (contents.options.fields.empty() || totals == std::ssize(contents.fields))) {
+    std::erase_if(contents.fields, [&](const auto& one) { return !is_bare_total(contents, one); });
+    return;
+  }
   const size_t others =
       std::erase_if(contents.fields, [](const auto& field) { return field.gauges.empty(); });
   if (contents.fields.empty() || (others > 0 && !contents.options.fields.empty())) {
@@ -44,6 +59,30 @@ void keep_fields_with_gauges(Contents& contents) {
         "a CSV file holds only fields that have gauges, so nothing was exported.\n  Choose others "
         "with --field. Python reads any cell's percentiles.");
   }
+}
+
+// Of all its maps and kept values, uncompressed.
+uint64_t map_bytes(const Contents& contents) {
+  uint64_t bytes = 0;
+  if (!contents.only_maps.empty()) {
+    for (const FlatMap& map : flat_maps(contents))
+      bytes += estimator::value_bytes(map.field.precision) * map.field.steps *
+               contents.study.place_of(map.field).cells;
+    return bytes;
+  }
+  for (const study::FieldSpec& field : contents.fields) {
+    bytes += estimator::value_bytes(field.precision) *
+             (field.keep_values ? contents.manifest.size() : 0) *
+             contents.study.place_of(field).cells * field.steps;
+    bytes += estimator::value_bytes(field.precision) *
+             (contents.gauge_values ? contents.manifest.size() : 0) * field.gauges.size() *
+             field.steps;
+    for (const Variable& variable : kVariables) {
+      bytes += estimator::value_bytes(field.precision) * contents.count(field, variable) *
+               contents.study.place_of(field).cells * field.steps;
+    }
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -98,8 +137,8 @@ Contents plan_contents(const MapSource& source, const WindowedStudy& part,
   }
   contents.gauge_values =
       format.has_maps() ? !format.flat && !options.without_values : options.each_run;
-  contents.gauge_values &= !answer;
-  if (!format.has_maps() && !answer) keep_fields_with_gauges(contents);
+  if (!format.has_maps() && !answer) keep_fields_for_table(contents, source.is_archive);
+  contents.gauge_values &= !answer && !is_table_of_totals(contents);
   if (format.flat) choose_maps(contents, options.maps);
   if (format.create == create_html) choose_maps_to_draw_with(contents);
   for (study::FieldSpec& field : contents.fields) {
@@ -116,31 +155,35 @@ Contents plan_contents(const MapSource& source, const WindowedStudy& part,
     mesh = source.mesh(place, format.flat);
     if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
     if (format.is_xdmf() && mesh->types.empty()) add_vertices(*mesh);
+    if (const auto& spec = study.places[place].mesh;
+        format.is_xdmf() && spec && spec->in_degrees() && !spec->is_grid()) {
+      contents.seam_nodes = study::close_seam(*mesh);
+      if (!spec->at_nodes) contents.seam_nodes.clear();
+    }
   }
   return contents;
 }
 
-uint64_t map_bytes(const Contents& contents) {
-  uint64_t bytes = 0;
-  if (!contents.only_maps.empty()) {
-    for (const FlatMap& map : flat_maps(contents))
-      bytes += estimator::value_bytes(map.field.precision) * map.field.steps *
-               contents.study.place_of(map.field).cells;
-    return bytes;
-  }
-  for (const study::FieldSpec& field : contents.fields) {
-    bytes += estimator::value_bytes(field.precision) *
-             (field.keep_values ? contents.manifest.size() : 0) *
-             contents.study.place_of(field).cells * field.steps;
-    bytes += estimator::value_bytes(field.precision) *
-             (contents.gauge_values ? contents.manifest.size() : 0) * field.gauges.size() *
-             field.steps;
-    for (const Variable& variable : kVariables) {
-      bytes += estimator::value_bytes(field.precision) * contents.count(field, variable) *
-               contents.study.place_of(field).cells * field.steps;
-    }
-  }
-  return bytes;
+bool is_table_of_totals(const Contents& contents) {
+  return !format_of(contents.options).has_maps() && is_bare_total(contents, contents.fields.at(0));
+}
+
+uint64_t least_file_bytes(const Contents& contents) {
+  constexpr uint64_t kBestDeflation = 200;  // of maps that are dry everywhere
+  const Format format = format_of(contents.options);
+  const bool is_deflated = format.create == create_netcdf && contents.has_footprints();
+  return format.has_maps() ? map_bytes(contents) / (is_deflated ? kBestDeflation : 1) : 0;
+}
+
+uint64_t maps_file_bytes(const study::Study& study, const study::Layout& layout) {
+  const ExportOptions options{.file = "maps.nc"};
+  const WindowedStudy whole = cut_down_to_window(study, {}, {});
+  const auto no_mesh = [](uint32_t, bool) { return std::optional<study::Mesh>(); };
+  Contents contents =
+      plan_contents({.whole = study, .layout = layout, .mesh = no_mesh, .is_for_maps_file = true},
+                    whole, options, format_of(options));
+  contents.manifest.resize(study.runs.count);
+  return least_file_bytes(contents);
 }
 
 }  // namespace quorra::api

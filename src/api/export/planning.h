@@ -13,6 +13,7 @@ struct MapSource {
   std::function<std::optional<study::Mesh>(uint32_t place, bool needed)> mesh;
   bool is_answer = false, is_for_maps_file = false, names_runs = false, has_total_indices = false;
   std::function<bool(const std::string& variable)> lacks = [](const std::string&) { return false; };
+  bool is_archive = false;
 };
 
 // Those with these names, or all if there are no names. Throws UserError for an unknown one.
@@ -23,7 +24,10 @@ std::vector<study::FieldSpec> choose_fields(const study::Study& study,
 Contents plan_contents(const MapSource& source, const WindowedStudy& part,
                        const ExportOptions& options, const Format& format);
 
-// Of all its maps and kept values, uncompressed.
-uint64_t map_bytes(const Contents& contents);
+// Whether it is a CSV file of totals, and not of gauges.
+bool is_table_of_totals(const Contents& contents);
+
+// The room that its maps and kept values need. Only a file with footprints takes much more.
+uint64_t least_file_bytes(const Contents& contents);
 
 }  // namespace quorra::api

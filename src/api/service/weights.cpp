@@ -39,7 +39,8 @@ Json describe(const RunWeights& weights, std::span<const RunId> manifest,
 estimator::Weighting RunWeights::weighting() const {
   estimator::Weighting weighting = estimator::Weighting::of(counted, missing);
   if (partners) weighting.partners = SharedText(std::string(text_of(encode(*partners))));
-  if (!strata.empty()) weighting.strata = SharedText(std::string(text_of(encode(strata))));
+  if (!strata.of_places.empty())
+    weighting.strata = SharedText(std::string(text_of(encode(strata))));
   weighting.side = side;
   return weighting;
 }
@@ -60,7 +61,7 @@ RunWeights weigh(const study::Weights& weights, std::optional<size_t> set,
   for (size_t place = 0; place < manifest.size(); ++place) {
     const RunId run = manifest[place];
     if (set && !weights.strata.empty())
-      result.strata.push_back(run < weights.strata.size() ? weights.strata[run] : 0);
+      result.strata.of_places.push_back(run < weights.strata.size() ? weights.strata[run] : 0);
     const size_t partner = result.partners ? (*result.partners)[place] : place;
     if (!scenario.has(run) || partner == ScenarioChoice::kNoPartner) {
       result.counted.push_back(0);
@@ -71,6 +72,10 @@ RunWeights weigh(const study::Weights& weights, std::optional<size_t> set,
       throw http::Error(503, "this host's table of weights lacks some counted runs. Ask again.");
     result.counted.push_back(withdrawn ? 0 : set ? std::exchange(result.missing[run], 0) : 1);
     if (withdrawn && !set) result.missing.push_back(1);
+  }
+  for (RunId run = 0; set && run < weights.strata.size(); ++run) {
+    if (result.missing.at(run) > 0)
+      result.strata.absent.push_back({weights.strata[run], result.missing[run], true});
   }
   std::erase(result.missing, 0);
   return result;

@@ -14,7 +14,7 @@ struct RunWeights {
 
   std::optional<std::vector<uint32_t>> partners;  // if the answer is about changes
   estimator::Side side = estimator::Side::kHigh;
-  std::vector<uint32_t> strata;  // for each place, if the study has them
+  estimator::Strata strata;  // empty unless the study has them
 
   estimator::Weighting weighting() const;
   double counted_rate() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/export/export.h"
 #include "cli/start/scout.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
@@ -119,6 +120,10 @@ void check_room_to_begin(const fs::path& path, const study::Study& study,
   if (!hosts.empty() && data_dir.empty()) share.here = share.all;  // the directory is shared
   study::check_disk(study, needs, machine, share);
   fmt::print(stderr, "{}", study::disk_warning(study, needs, machine, share));
+  if (!data_dir.empty()) share.here = 0;
+  fmt::print(stderr, "{}",
+             study::maps_warning(study, needs, study::this_machine(path), share,
+                                 double(api::maps_file_bytes(study, layout))));
   study::check_descriptor_limit(descriptor_limit());
 }
 

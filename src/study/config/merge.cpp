@@ -5,6 +5,7 @@
 #include <map>
 #include <sstream>
 
+#include "study/config/parse_toml.h"
 #include "study/config/toml_table.h"
 #include "study/sampling/table.h"
 
@@ -35,7 +36,7 @@ void add_keys(const toml::table& table, const std::string& prefix, Keys& keys) {
 
 Keys keys_of(const Definition& file) {
   Keys keys;
-  add_keys(toml::parse(file.study), "", keys);
+  add_keys(parse_toml(file.study, "study.toml"), "", keys);
   const size_t of_design = keys.emplace_back(kDesignRows, file.table.of_design()).second.size();
   keys.emplace_back(kWeightRows, file.table.view().substr(of_design));
   return keys;

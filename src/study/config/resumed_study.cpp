@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "platform/os/files.h"
+#include "study/config/parse_toml.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/config/weight_keys.h"
@@ -34,7 +35,7 @@ std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
   if (!has_rows_that_would_go(stored)) return std::nullopt;
   const fs::path home = fs::absolute(file).lexically_normal().parent_path();
   const std::string text = read_file(file).value_or("");
-  const fs::path table = home / toml::parse(text)["design"]["table"].value_or("");
+  const fs::path table = home / parse_toml(text, file)["design"]["table"].value_or("");
   Study study = parse_study(text, file, home, read_file(table).value_or(""), locate);
   const auto& rows = stored.design.given.rows;
   if (rows.size() < stored.runs.count ||
@@ -42,8 +43,6 @@ std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
     return std::nullopt;
   return std::pair(std::move(study), stored.runs.count);
 } catch (const UserError&) {
-  return std::nullopt;
-} catch (const toml::parse_error&) {
   return std::nullopt;
 }
 

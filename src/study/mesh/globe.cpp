@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace quorra::study {
 namespace {
@@ -49,6 +50,35 @@ std::array<double, 3> position_in(const Mesh& mesh, size_t id, const MeshSpec& s
   if (!spec.at_nodes && spec.in_degrees() && is_torn(mesh, id))
     position[0] = longitude_of_torn(mesh, id);
   return position;
+}
+
+std::vector<uint32_t> close_seam(Mesh& mesh) {
+  std::vector<uint32_t> originals, points;
+  const auto corner = [&](uint32_t point) {
+    return Corner{mesh.points[size_t{3} * point], mesh.points[size_t{3} * point + 1], point};
+  };
+  for (size_t cell = 0; cell < mesh.types.size(); ++cell) {
+    if (!is_torn(mesh, cell)) continue;
+    mesh.list_points(cell, points);
+    const double near = corner(std::ranges::min(points, {}, [&](uint32_t point) {
+                          return is_pole(corner(point));
+                        })).x;
+    const bool has_faces = mesh.types[cell] == kPolyhedron;
+    const size_t first = mesh.offsets[cell] + has_faces;
+    for (size_t at = first, face = first; at < mesh.offsets[cell + 1]; ++at) {
+      uint32_t& point = mesh.connectivity[at];
+      if (has_faces && at == face) {  // it is a face's number of points
+        face += point + 1;
+        continue;
+      }
+      auto [x, y, z] = mesh.position(point, true);
+      const double moved = is_pole(corner(point)) ? near : beside(x, near);
+      if (moved == x) continue;
+      originals.push_back(std::exchange(point, mesh.points.size() / 3));
+      mesh.points.insert(mesh.points.end(), {moved, y, z});
+    }
+  }
+  return originals;
 }
 
 std::vector<Corner> outline_on_globe(const Mesh& mesh, size_t cell) {

@@ -13,6 +13,10 @@ double degrees_across(const Mesh& mesh, size_t cell);
 // As Mesh::position, but right for a torn cell too. The mesh may be in any units.
 std::array<double, 3> position_in(const Mesh& mesh, size_t id, const MeshSpec& spec);
 
+// For drawing: gives each torn cell copies of its points that lie together, on one side of the
+// seam. They follow the mesh's own. Returns the point that each is a copy of.
+std::vector<uint32_t> close_seam(Mesh& mesh);
+
 struct Corner {
   double x, y;
   uint32_t point;  // of the mesh, whose value it has

@@ -160,12 +160,23 @@ Faces read_faces(const VtuFile& file) {
   return faces;
 }
 
-Mesh parse_mesh(const VtuFile& file) {
-  Mesh mesh{.points = file.numbers(file.piece().child("Points").child("DataArray"))};
+void check_triples(const Mesh& mesh) {
   const auto finite = [](double x) { return std::isfinite(x); };
   if (mesh.points.size() % 3 != 0 || !std::ranges::all_of(mesh.points, finite)) {
     throw CorruptData("its points are not triples of finite numbers");
   }
+}
+
+void check_count(const Mesh& mesh, uint64_t cells, bool at_nodes) {
+  if (const size_t found = at_nodes ? mesh.points.size() / 3 : mesh.types.size(); found != cells) {
+    throw CorruptData(
+        fmt::format("it has {} {}, and the study {}", found, at_nodes ? "nodes" : "cells", cells));
+  }
+}
+
+Mesh parse_mesh(const VtuFile& file) {
+  Mesh mesh{.points = file.numbers(file.piece().child("Points").child("DataArray"))};
+  check_triples(mesh);
   if (file.piece().attribute("NumberOfLines").as_uint() > 0 ||
       file.piece().attribute("NumberOfStrips").as_uint() > 0)
     throw CorruptData("it has lines or strips");
@@ -243,13 +254,29 @@ std::array<std::array<double, 3>, 2> Mesh::bounds() const {
 Mesh mesh_in(std::string contents, const std::filesystem::path& file, uint64_t cells,
              bool at_nodes) try {
   Mesh mesh = parse_mesh(VtuFile(std::move(contents)));
-  if (const size_t found = at_nodes ? mesh.points.size() / 3 : mesh.types.size(); found != cells) {
-    throw CorruptData(
-        fmt::format("it has {} {}, and the study {}", found, at_nodes ? "nodes" : "cells", cells));
-  }
+  check_count(mesh, cells, at_nodes);
   return mesh;
 } catch (const CorruptData& error) {
   refuse_mesh(file, error.what());
+}
+
+void check_mesh(const Mesh& mesh, uint64_t cells, bool at_nodes) {
+  check_triples(mesh);
+  check_count(mesh, cells, at_nodes);
+  if (mesh.offsets.size() != mesh.types.size() + 1 || mesh.offsets[0] != 0)
+    throw CorruptData("its offsets are not those of its cells");
+  constexpr uint32_t kKept[] = {kVertex,      kLine,       kTriangle, kPolygon, kQuad,
+                                kTetrahedron, kHexahedron, kWedge,    kPyramid, kPolyhedron};
+  Stretches corners(mesh.connectivity);
+  for (size_t cell = 0; cell < mesh.types.size(); ++cell) {
+    const uint32_t type = mesh.types[cell];
+    if (std::ranges::count(kKept, type) == 0)
+      throw CorruptData(fmt::format("cell {} has the VTK type {}", cell, type));
+    check_shape(type == kVertex ? kPolyVertex
+                : type == kLine ? kPolyLine
+                                : type,
+                corners.up_to(mesh.offsets[cell + 1]), mesh);
+  }
 }
 
 void refuse_mesh(const std::filesystem::path& file, std::string_view why) {

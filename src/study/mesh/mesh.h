@@ -57,6 +57,8 @@ struct Mesh {
 // cells, or nodes. Throws UserError, which names `file`.
 Mesh mesh_in(std::string contents, const std::filesystem::path& file, uint64_t cells,
              bool at_nodes);
+// The same checks, for one whose arrays were read as they are. Throws CorruptData.
+void check_mesh(const Mesh& mesh, uint64_t cells, bool at_nodes);
 [[noreturn]] void refuse_mesh(const std::filesystem::path& file, std::string_view why);
 
 }  // namespace quorra::study

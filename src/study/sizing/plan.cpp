@@ -255,6 +255,17 @@ std::string disk_warning(const Study& study, const Needs& needs, const Machine& 
       share.here, readable_bytes(most), readable_bytes(machine.free_disk));
 }
 
+std::string maps_warning(const Study& study, const Needs& needs, const Machine& machine,
+                         Share share, double maps) {
+  const double ranks = least_disk(study, needs, share);
+  if (ranks + maps <= machine.free_disk) return "";
+  return fmt::format(
+      "warning: maps.nc will need {} in the study's directory, beside {} for the ranks, and {} is "
+      "free.\n  The runs do not need it, and `quorra export` can write some of the maps, or to "
+      "another disk.\n",
+      readable_bytes(maps), readable_bytes(ranks), readable_bytes(machine.free_disk));
+}
+
 void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share) {
   const double least = least_disk(study, with_binned_share(study, needs, 0), share);
   if (least <= machine.free_disk) return;

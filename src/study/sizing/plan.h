@@ -91,6 +91,9 @@ std::string descriptor_warning(size_t needed, size_t limit);
 // What to tell the user if the binned fields may not fit; otherwise empty.
 std::string disk_warning(const Study& study, const Needs& needs, const Machine& machine,
                          Share share);
+// Empty if a maps.nc of so many bytes fits there too.
+std::string maps_warning(const Study& study, const Needs& needs, const Machine& machine,
+                         Share share, double maps);
 
 // Each throws a UserError that names the settings to change.
 // Binned fields may take next to nothing, so this leaves them out.

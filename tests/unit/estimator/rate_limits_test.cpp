@@ -34,7 +34,7 @@ Trials try_level(double period, Cell cell, uint32_t strata, bool names_strata = 
     rates.push_back((edge(run % strata) - edge(run % strata + 1)) * strata / kEvents);
   }
   Weighting weighting = Weighting::of(rates);
-  if (names_strata) weighting.strata = SharedText(std::string(text_of(encode(labels))));
+  if (names_strata) weighting.strata = SharedText(std::string(text_of(encode(Strata{labels}))));
   WeightedSeries<double> series({.planes = {Plane::kConfidenceLower}}, weighting, kEvents);
   const double truth = std::max(-quantile(normal, 1 / period) - cell.ground, 0.0);
   std::mt19937_64 random(strata);

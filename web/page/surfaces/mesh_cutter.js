@@ -12,6 +12,19 @@ export function meshCutter() {
   let turned = {}; // the mesh, in the coordinates of one basis
   let section;
 
+  // A cell where the longitudes wrap round is drawn from copies of its points that lie together.
+  function closeSeam() {
+    const points = new Float64Array(mesh.points.length + mesh.seam_points.length);
+    points.set(mesh.points);
+    points.set(mesh.seam_points, mesh.points.length);
+    mesh = { ...mesh, points, connectivity: mesh.seam_connectivity };
+  }
+
+  function nodeOf(point) {
+    const copies = mesh.seam_nodes ?? [];
+    return copies[point - mesh.points.length / 3 + copies.length] ?? point;
+  }
+
   // Whether every point lies at one end of the axis or the other.
   function isOneLayer([lows, highs], axis) {
     for (let at = axis; at < mesh.points.length; at += 3) {
@@ -52,6 +65,7 @@ export function meshCutter() {
       mesh = Object.fromEntries(
         Object.entries(header.arrays).map(([name, one]) => [name, array(one)]),
       );
+      if (mesh.seam_points) closeSeam();
       atNodes = header.at === "nodes";
       const cells = mesh.types.length;
       const spans = header.bounds[0].map((low, axis) => header.bounds[1][axis] - low);
@@ -74,7 +88,7 @@ export function meshCutter() {
       }
       if (!section || section.level !== level) section = new Section(turned, level);
       const { cells, cellsDrawn } = section.rasterise(raster);
-      const ids = atNodes ? section.nearestNodes(raster, cells) : cells;
+      const ids = atNodes ? section.nearestNodes(raster, cells).map(nodeOf) : cells;
       const last = ids.reduce((most, id) => Math.max(most, id), 0);
       const first = ids.reduce((least, id) => (id < 0 ? least : Math.min(least, id)), last);
       const positions = ids.map((id) => (id < 0 ? -1 : id - first));

@@ -2,8 +2,10 @@
 
 #include <netcdf.h>
 
+#include "api/export/archive/checks.h"
 #include "api/export/archive/description.h"
 #include "api/export/file_seal.h"
+#include "api/export/planning.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 
@@ -27,28 +29,38 @@ std::vector<size_t> shape_of(int group, int variable) {
   return shape;
 }
 
-// False if the group has no such variable.
-bool read_whole(int group, const std::string& name, auto& values) {
-  int variable = 0;
-  if (nc_inq_varid(group, name.c_str(), &variable) != NC_NOERR) return false;
-  values.resize(shape_of(group, variable).at(0));
-  if (!values.empty()) check_read(nc_get_var(group, variable, values.data()));
-  return true;
+[[noreturn]] void refuse_variable(int group, int variable) {
+  std::array<char, NC_MAX_NAME + 1> name = {};
+  check_read(nc_inq_varname(group, variable, name.data()));
+  throw CorruptData(fmt::format("its variable {} has the wrong type or shape", name.data()));
 }
 
-std::vector<std::string> texts_of(int file, int variable, size_t count) {
-  nc_type type = NC_NAT;
-  check_read(nc_inq_vartype(file, variable, &type));
+// NetCDF fills a buffer by the variable's own type and dimensions, whatever the caller expects.
+void read_part(int group, int variable, nc_type type, const std::vector<size_t>& start,
+               const std::vector<size_t>& count, void* values) {
+  nc_type own = NC_NAT;
+  check_read(nc_inq_vartype(group, variable, &own));
+  if (own != type || shape_of(group, variable).size() != start.size())
+    refuse_variable(group, variable);
+  check_read(nc_get_vara(group, variable, start.data(), count.data(), values));
+}
+
+nc_type stored_type(const study::Field& field) {
+  return field.precision == estimator::Precision::kFloat32 ? NC_FLOAT : NC_DOUBLE;
+}
+
+std::vector<std::string> texts_of(int file, int variable, nc_type type, size_t count) {
+  if (shape_of(file, variable) != std::vector{count}) refuse_variable(file, variable);
   std::vector<std::string> texts;
-  const auto read_as = [&]<class Value>(std::vector<Value> values) {
-    check_read(nc_get_var(file, variable, values.data()));
+  const auto read_as = [&]<class Value>(nc_type as, std::vector<Value> values) {
+    read_part(file, variable, as, {0}, {count}, values.data());
     for (const Value& value : values) texts.push_back(fmt::format("{}", value));
     if constexpr (std::is_pointer_v<Value>) nc_free_string(count, values.data());
   };
   if (count == 0) return texts;
-  type == NC_STRING  ? read_as(std::vector<char*>(count))
-  : type == NC_INT64 ? read_as(std::vector<int64_t>(count))
-                     : read_as(std::vector<double>(count));
+  type == NC_STRING  ? read_as(NC_STRING, std::vector<char*>(count))
+  : type == NC_INT64 ? read_as(NC_INT64, std::vector<int64_t>(count))
+                     : read_as(NC_DOUBLE, std::vector<double>(count));
   return texts;
 }
 
@@ -68,37 +80,57 @@ Archive::File::File(const std::filesystem::path& path) {
 
 Archive::File::~File() { nc_close(id); }
 
+// The group's variables are not compressed, so none is larger than the file.
+bool Archive::read_whole(const std::string& name, int type, auto& values) const {
+  int variable = 0;
+  if (nc_inq_varid(group_, name.c_str(), &variable) != NC_NOERR) return false;
+  const std::vector<size_t> shape = shape_of(group_, variable);
+  if (shape.size() != 1 || shape[0] > std::filesystem::file_size(reach(path_)))
+    refuse_variable(group_, variable);
+  values.resize(shape[0]);
+  if (!values.empty()) read_part(group_, variable, type, {0}, shape, values.data());
+  return true;
+}
+
+// So that nothing is sized by the description alone.
+void Archive::check_size(const study::FieldSpec& field) const {
+  const int variable = variable_named(field.name);
+  const std::vector<size_t> shape = shape_of(file_.id, variable);
+  if (shape.size() < 2 || shape.back() != study_.place_of(field).cells ||
+      (field.steps > 1 && shape[shape.size() - 2] != field.steps))
+    refuse_variable(file_.id, variable);
+}
+
 Archive::Archive(const std::filesystem::path& file) : path_(file), file_(file) {
   std::string text;
   if (nc_inq_grp_ncid(file_.id, kArchiveGroup, &group_) != NC_NOERR ||
-      !read_whole(group_, "description", text)) {
+      !read_whole("description", NC_CHAR, text)) {
     throw UserError(fmt::format(
         "{} has no mesh, since an earlier release wrote it, or it is a table of features.\n  "
         "`quorra export` writes a study's maps.nc again. Python reads this one with quorra.open.",
         path_.string()));
   }
-  try {
-    description_ = nlohmann::json::parse(text);
-    if (description_.at("format") != 1)
-      throw UserError(
-          fmt::format("a later release of Quorra wrote {}.\n  Use that release.", path_.string()));
-    study_ = described_study(description_);
-    layout_ = described_layout(description_, study_);
-    windows_ = described_windows(description_);
-  } catch (const nlohmann::json::exception& fault) {
-    throw UserError(fmt::format("{} cannot be read: {}", path_.string(), fault.what()));
-  }
+  description_ = nlohmann::json::parse(text);
+  if (description_.at("format") != 1)
+    throw UserError(
+        fmt::format("a later release of Quorra wrote {}.\n  Use that release.", path_.string()));
+  study_ = described_study(description_);
+  windows_ = described_windows(description_);
+  check_described(study_, windows_);
+  layout_ = described_layout(description_, study_);
+  for (const study::FieldSpec& field : study_.fields) check_size(field);
 }
 
 std::optional<study::Mesh> Archive::mesh(uint32_t place) const {
-  const std::string& name = study_.places.at(place).name;
+  const auto& [name, cells, spec] = study_.places.at(place);
   study::Mesh mesh;
-  if (read_whole(group_, name + "_points", mesh.points) &&
-      read_whole(group_, name + "_types", mesh.types) &&
-      read_whole(group_, name + "_offsets", mesh.offsets) &&
-      read_whole(group_, name + "_connectivity", mesh.connectivity))
-    return mesh;
-  return std::nullopt;
+  if (!spec || spec->is_grid() || !read_whole(name + "_points", NC_DOUBLE, mesh.points) ||
+      !read_whole(name + "_types", NC_UBYTE, mesh.types) ||
+      !read_whole(name + "_offsets", NC_UINT, mesh.offsets) ||
+      !read_whole(name + "_connectivity", NC_UINT, mesh.connectivity))
+    return std::nullopt;
+  study::check_mesh(mesh, cells, spec->at_nodes);
+  return mesh;
 }
 
 bool Archive::lacks(const std::string& variable) const {
@@ -144,9 +176,9 @@ study::ParameterTable Archive::parameters(const std::string& prefix, size_t runs
     check_read(nc_inq_var(file_.id, variable, name.data(), &type, nullptr, nullptr, nullptr));
     if (!std::string_view(name.data()).starts_with(prefix)) continue;
     using enum study::ColumnType;
-    table.names.emplace_back(&name[prefix.size()]);
+    check_plain_name(table.names.emplace_back(&name[prefix.size()]));
     table.types.push_back(type == NC_STRING ? kText : type == NC_INT64 ? kWhole : kReal);
-    columns.push_back(texts_of(file_.id, variable, runs));
+    columns.push_back(texts_of(file_.id, variable, type, runs));
   }
   for (size_t run = 0; run < runs; ++run) {
     for (const std::vector<std::string>& column : columns) table.rows.add(column[run]);
@@ -168,15 +200,17 @@ std::vector<double> Archive::at_gauges(const Contents& contents,
     if (dimensions > start.size() + 1)
       start.push_back(contents.steps_skipped(field)), count.push_back(field.steps);
     start.push_back(0), count.push_back(field.gauges.size());
-    const size_t at = values.size();
-    values.resize(at + field.steps * field.gauges.size());
-    check_read(nc_get_vara_double(file_.id, variable, start.data(), count.data(), &values[at]));
+    const size_t each = field.steps * field.gauges.size();
+    Bytes part(each * value_bytes(field.precision));
+    read_part(file_.id, variable, stored_type(field), start, count, part.data());
+    std::ranges::copy(as_doubles(field, part.data(), each), std::back_inserter(values));
   }
   return values;
 }
 
 void Archive::complete(Contents& contents) const {
   describe_epoch(description_, contents);
+  check_epoch(contents);
   for (const auto& [name, step] : contents.question) {
     if (name != "only_step" || !contents.only_step) continue;
     if (step != std::to_string(*contents.only_step))
@@ -209,27 +243,60 @@ Bytes Archive::read(const Contents& contents, const FlatMap& map, const Block& b
       start.back() = window ? window->id_of(cell) : cell;
       count.back() = std::min(block.cells - done,
                               window ? window->size[0] - cell % window->size[0] : SIZE_MAX);
-      check_read(nc_get_vara(file_.id, variable, start.data(), count.data(),
-                             &values[(step * block.cells + done) * width]));
+      read_part(file_.id, variable, stored_type(map.field), start, count,
+                &values[(step * block.cells + done) * width]);
     }
   }
   return values;
+}
+
+// Its variable has the dimensions `before`, the runs, any steps, and those `after`.
+Bytes Archive::of_each_run(const Contents& contents, const study::FieldSpec& field,
+                           const char* suffix, std::vector<size_t> before, size_t after) const {
+  const int variable = variable_named(field.name + suffix);
+  std::vector<size_t> start = std::move(before), count(start.size(), 1);
+  start.push_back(0), count.push_back(contents.manifest.size());
+  if (shape_of(file_.id, variable).size() > start.size() + after)
+    start.push_back(contents.steps_skipped(field)), count.push_back(field.steps);
+  start.resize(start.size() + after), count.resize(start.size(), 1);
+  Bytes values(contents.manifest.size() * field.steps * value_bytes(field.precision));
+  read_part(file_.id, variable, stored_type(field), start, count, values.data());
+  return values;
+}
+
+void Archive::write_totals(const Contents& contents, MapFile& file) const {
+  for (const study::FieldSpec& field : contents.fields) {
+    if (!contents.options.each_run) break;
+    const Bytes values = of_each_run(contents, field, "_values", {}, 1);
+    const size_t width = value_bytes(field.precision);
+    for (size_t step = 0; step < field.steps; ++step) {
+      for (size_t run = 0; run < contents.manifest.size(); ++run)
+        file.write_kept({field, step, 1, 0, 1, run, 1},
+                        &values[(run * field.steps + step) * width]);
+    }
+  }
+  for (const FlatMap& map : flat_maps(contents)) {
+    const size_t split =
+        map.index * places_in(contents.splits(map.field)) / contents.count(map.field, map.variable);
+    for (size_t step = 0; step < map.field.steps; ++step) {
+      const Block block{
+          .field = map.field, .first_step = step, .steps = 1, .cells = 1, .split = split};
+      file.write(block, map.variable, map.index, read(contents, map, block).data());
+    }
+  }
 }
 
 void Archive::write_gauges(const Contents& contents, const study::FieldSpec& field,
                            MapFile& file) const {
   const size_t runs = contents.manifest.size();
   for (size_t gauge = 0; gauge < field.gauges.size() && runs > 0; ++gauge) {
-    const std::array<size_t, 3> start = {gauge, 0, contents.steps_skipped(field)},
-                                count = {1, runs, field.steps};
-    Bytes values(runs * field.steps * value_bytes(field.precision));
-    check_read(nc_get_vara(file_.id, variable_named(field.name + "_values_at_gauges"), start.data(),
-                           count.data(), values.data()));
+    const Bytes values = of_each_run(contents, field, "_values_at_gauges", {gauge}, 0);
     file.write_gauge({field, 0, field.steps, gauge, 1, 0, runs}, values.data());
   }
 }
 
 void Archive::write(const Contents& contents, MapFile& file) const {
+  if (is_table_of_totals(contents)) return write_totals(contents, file);
   if (contents.options.file.extension() == ".csv") {
     for (const study::FieldSpec& field : contents.fields) {
       if (contents.gauge_values) write_gauges(contents, field, file);

@@ -5,8 +5,8 @@
 
 namespace quorra::api {
 
-// Everything throws UserError or std::runtime_error. One thread at a time may use it, and any
-// MapFile.
+// Everything throws UserError, or else std::exception if the file makes no sense. One thread at a
+// time may use it, and any MapFile.
 class Archive {
  public:
   // Reads all of the file, and refuses it unless it is as it was written.
@@ -38,11 +38,17 @@ class Archive {
     int id = -1;
   };
 
+  // False if the archive's group has no such variable. `type` is NetCDF's.
+  bool read_whole(const std::string& name, int type, auto& values) const;
+  void check_size(const study::FieldSpec& field) const;
   int variable_named(const std::string& name) const;
   // The map's place along each of its variable's axes in the file.
   std::vector<size_t> place_of(const Contents& contents, const FlatMap& map) const;
   study::ParameterTable parameters(const std::string& prefix, size_t runs) const;
   std::vector<double> at_gauges(const Contents& contents, const study::FieldSpec& field) const;
+  Bytes of_each_run(const Contents& contents, const study::FieldSpec& field, const char* suffix,
+                    std::vector<size_t> before, size_t after) const;
+  void write_totals(const Contents& contents, MapFile& file) const;
   void write_gauges(const Contents& contents, const study::FieldSpec& field, MapFile& file) const;
 
   const std::filesystem::path path_;

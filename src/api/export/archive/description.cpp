@@ -91,8 +91,9 @@ json description_of(const Contents& contents) {
     field.keep_values =
         std::ranges::find(study.fields, field.name, &study::Field::name)->keep_values;
     const study::Absence absence(contents.layout, field);
-    all["fields"].emplace_back(field).update(
-        {{"dry_mark", absence.mark}, {"dry_ranks_as", absence.stored_mark}});
+    all["fields"].emplace_back(field).update({{"dry_mark", absence.mark},
+                                              {"dry_ranks_as", absence.stored_mark},
+                                              {"first_step", contents.first_step(field)}});
   }
   for_each_of_epoch(contents, [&](const char* name, const auto& member) { all[name] = member; });
   for (const auto& fact : facts_about_step(contents)) all["question"].emplace_back(fact);
@@ -166,6 +167,13 @@ void describe_epoch(const json& description, Contents& contents) {
   for_each_of_epoch(contents,
                     [&](const char* name, auto& member) { description.at(name).get_to(member); });
   contents.runs = RunOrder(contents.manifest);
+  // Release 0.6.0 noted the step only for the file as a whole.
+  const auto noted = std::ranges::find(contents.question, "only_step", &Facts::value_type::first);
+  const uint32_t step =
+      noted == contents.question.end() ? 0 : study::parse_whole(noted->second).value_or(0);
+  for (const json& field : description.at("fields"))
+    contents.saved_steps[field.at("name")] =
+        field.value("first_step", field.at("derived").is_null() ? step : 0);
 }
 
 std::vector<std::optional<Window>> described_windows(const json& description) {

@@ -4,7 +4,7 @@
 
 namespace quorra::api {
 
-// What the options choose of an archive. They outlive it. Throws as Archive does.
+// What the options choose of an archive. They outlive it. Throws UserError.
 struct ArchivePlan {
   ArchivePlan(const std::filesystem::path& file, const ExportOptions& options);
   ArchivePlan(const ArchivePlan&) = delete;

@@ -225,7 +225,7 @@ void Answer::describe(Contents& contents) const {
 std::vector<Tally> Answer::tallies_of(const AskedField& asked, StepRange steps,
                                       std::optional<std::span<const study::Piece>> pieces) {
   KeptRuns& runs = runs_.value();
-  const SeriesMaker maker(asked, layout(), runs, parameters_);
+  const SeriesMaker maker(asked, layout(), runs, parameters_, narrowed_);
   const Tally::Rule rule = asked.kind != AskedField::Kind::kWorstOfFeature ? Tally::Rule::kSum
                            : asked.field.low_is_worse                      ? Tally::Rule::kLowest
                                                                            : Tally::Rule::kHighest;
@@ -304,7 +304,7 @@ void Answer::add_up(const AskedField& asked, StepRange steps, const TakeTally& t
 
 void Answer::write_map(const AskedField& asked, const SummaryPlan& plan, MapFile& file) {
   const StepRange steps = steps_of(plan);
-  const SeriesMaker maker(asked, layout(), runs_.value(), parameters_);
+  const SeriesMaker maker(asked, layout(), runs_.value(), parameters_, narrowed_);
   std::optional<std::vector<uint64_t>> cells;
   if (const std::optional<Window>& window = plan.contents.windows[plan.field.place]) {
     cells.emplace(window->size[0] * window->size[1]);

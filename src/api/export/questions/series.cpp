@@ -23,6 +23,19 @@ BinFinder bin_finder(const estimator::binned::Spec& spec) {
   };
 }
 
+// The doubles that round to the floats of a bin. With `in_floats`, it ends at the next floats out.
+BinFinder before_narrowing(const BinFinder& find, bool in_floats) {
+  return [=](double value) -> Interval {
+    const auto beyond = [&](double end, float way) {
+      const double next = std::nextafter(float(end), way);
+      if (end == 0 || next == 0 || !std::isfinite(next)) return end;
+      return in_floats ? next : (end + next) / 2;
+    };
+    const auto [least, most] = find ? find(value) : Interval{value, value};
+    return {beyond(least, -INFINITY), beyond(most, INFINITY)};
+  };
+}
+
 // A field's values fall in few bins, and finding one is a search.
 class KnownBins {
  public:
@@ -260,7 +273,8 @@ class SeriesMaker::Batch {
 };
 
 SeriesMaker::SeriesMaker(const AskedField& asked, const study::Layout& layout, const KeptRuns& runs,
-                         const study::ParameterTable& parameters)
+                         const study::ParameterTable& parameters,
+                         const std::set<std::string>& narrowed)
     : asked_(asked), runs_(runs.with_values()) {
   const bool is_summed =
       asked.kind == AskedField::Kind::kTotal || asked.kind == AskedField::Kind::kTotalOfFeature;
@@ -285,6 +299,11 @@ SeriesMaker::SeriesMaker(const AskedField& asked, const study::Layout& layout, c
       const bool is_narrow = field.precision == estimator::Precision::kFloat32;
       input.find_bin =
           (is_narrow ? bin_finder<float> : bin_finder<double>)(study::binned_spec(layout, field));
+    }
+    // The summary of the field itself allows for that.
+    if (narrowed.contains(name) && name != asked.field.name) {
+      input.find_bin =
+          before_narrowing(input.find_bin, asked.field.precision == estimator::Precision::kFloat32);
     }
     // A study that began by computing with its marks as numbers goes on so.
     if (!absence.mark || !layout.ranks_dry_marks()) continue;

@@ -31,9 +31,10 @@ struct Series {
 // Only the runs that are wet in a cell cost any arithmetic there.
 class SeriesMaker {
  public:
-  // `layout` is the asked study's. `parameters` has a row for each run. Throws UserError.
+  // `layout` is the asked study's. `parameters` has a row for each run. Some of the
+  // `narrowed` fields' values were sent as doubles, and kept as floats. Throws UserError.
   SeriesMaker(const AskedField& asked, const study::Layout& layout, const KeptRuns& runs,
-              const study::ParameterTable& parameters);
+              const study::ParameterTable& parameters, const std::set<std::string>& narrowed);
   ~SeriesMaker();
 
   // Calls `visit` for each of the pieces that has data, all of which are in the block. `step` is

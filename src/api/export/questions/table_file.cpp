@@ -127,17 +127,19 @@ class TableFile final : public MapFile {
     const std::string start = start_of_row(field),
                       middle = time_cells(field, step) + scenario_cells_[scenario],
                       end = weight_cells(contents_, field, split, scenario) + end_;
-    const std::vector<double>& means =
-        columns.at(std::ranges::find(columns_, "mean") - columns_.begin());
+    const size_t of_mean = std::ranges::find(columns_, "mean") - columns_.begin();
+    const bool has_mean =
+        of_mean < columns.size() && !columns[of_mean].empty();  // as an answer has
     const bool gives_rates = contents_.study.weights.give_rates_to(field.name);
-    for (size_t feature = 0; feature < means.size(); ++feature) {
+    for (size_t feature = 0; feature < contents_.study.place_of(field).cells; ++feature) {
       begin_row(start, field, feature);
       text_ += middle;
       for (const std::vector<double>& column : columns)
         text_.append(",").append(column.empty() ? "" : as_number(column[feature], field));
       if (gives_rates) {
         const double rate = contents_.counted_rates[split];
-        text_ += fmt::format(",{},{},{}", as_number(rate * means[feature], field), rate,
+        const double mean = has_mean ? columns[of_mean][feature] : NAN;
+        text_ += fmt::format(",{},{},{}", as_number(rate * mean, field), rate,
                              contents_.missing_rates[split]);
       } else if (has_rates()) {
         text_ += ",,,";

@@ -52,6 +52,7 @@ Years::Years(const std::string& column, const study::ParameterTable& parameters,
              const estimator::Scenarios& scenarios, study::Weights& weights, KeptRuns& runs,
              std::vector<std::string>& notes) {
   const EventsOfYears years = events_of_years(column, parameters, scenarios, weights);
+  weights.strata.clear();  // they hold a fixed number of events, and not of years
   std::set<RunId> counted;
   for (const KeptRuns::Run& run : runs.with_values()) counted.insert(run.id);
   std::map<RunId, uint32_t> numbers;  // of the whole years, by their events

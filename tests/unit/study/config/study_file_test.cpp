@@ -207,6 +207,17 @@ TEST(StudyFile, ImpossibleValuesAreRefusedByName) {
   EXPECT_THAT(Text{.top = "cells = = 1"}, IsRefusedWith("dam.toml:2", "not valid TOML"));
 }
 
+TEST(StudyFile, VeryLongKeysAndUnitsDoNotOverflowTheStack) {
+  std::string key = "a";
+  while (key.size() < 400'000) key += ".\",\"";
+  EXPECT_THAT(Text{.top = key + " = 1"}, IsRefusedWith("dam.toml:2", "dots in a key"));
+  const std::string top = "cells = 1000\nsteps = 4\n", dots(99, '.');
+  EXPECT_THAT(Text{.top = top + "time.units = 's since" + std::string(100'000, ' ') + "2020'"},
+              IsRefusedWith("over 500 letters"));
+  const std::string command = "command = ['" + dots + "', \"\"\"\\\"" + dots + "\"\"\"\"]";
+  EXPECT_NO_THROW((Text{.top = top + "# it's " + dots, .runs = "count = 1\n" + command}.parse()));
+}
+
 TEST(Revision, MayChangeHowAStudyRunsButNotWhatItMeans) {
   const auto revise_to = [](const Text& text) {
     return [=] {
