@@ -622,6 +622,12 @@ void TreePlan::complete(const std::string& command_line) {
   }
   surround(home_);
   follow_hints(command_line);
+  // Such as the folder of a link that leads elsewhere. A look for an absent name would not show.
+  for (const auto& [path, node] : nodes_) {
+    if (node.fate == Fate::kFolder && node.depth == Depth::kWay && !is_within(home_, path) &&
+        !is_within(path, home_) && !memory_.crowded.contains(fs::path(path) / "."))
+      fill(path, Depth::kAbove, Need::kUnnamed, false);
+  }
 }
 
 }  // namespace quorra::launcher

@@ -426,6 +426,14 @@ TEST_F(MirrorTest, TwoNamesOfOneInputAreOneFileInEveryAttempt) {
   EXPECT_EQ(users_files(), before);
 }
 
+TEST_F(MirrorTest, AFileBesideALinkThatTheCommandNamesIsNotMissedUnseen) {
+  fs::create_symlink(home_ / "deck", home_ / "../above/link");
+  launch({"sh", "-c", "cat $0; cat $(dirname $0)/$(echo kced | rev) || true", "../above/link"});
+  output_of(prepare(0));
+  EXPECT_TRUE(launcher_->changed_input({0, 1}));
+  EXPECT_EQ(output_of(prepare(0)), "Q\nQ\n");
+}
+
 TEST_F(MirrorTest, AnInputOfAnySizeIsAnOrdinaryFileOfEachAttemptsOwn) {
   for (const uintmax_t size : {kLarge, uintmax_t{17} << 30}) {
     write_large("case/terrain", size);
