@@ -123,6 +123,20 @@ def test_a_fed_run_counts_once_from_its_study_and_its_file_and_a_dry_twin_on_dem
     assert depths() == [0, 0, 1]
 
 
+@pytest.mark.xfail(
+    strict=True, reason="a file is compared by its whole arrays, not by what is sent"
+)
+def test_a_run_that_was_fed_in_part_counts_once_from_its_study_and_its_file() -> None:
+    save("runs/r0.nc", 1)
+    field = f"depth={Path.cwd()}/runs/r{{run}}.nc@last"
+    feed = json.dumps([find_program(), "feed", "--field", field])
+    text = f'name="a"\ncells=4\nsteps=1\nruns.count=1\nruns.command={feed}\n{ONE_RANK}{KEPT}'
+    Path("pilot.toml").write_text(text)
+    run_program(Path("pilot"), "run", "pilot.toml")
+    imported("--from=pilot", keys())
+    imported("runs", "--field=depth@last", code=1)
+
+
 @pytest.mark.parametrize("kind", ["hdf5", "packed", "rounded"])
 def test_a_copy_that_saves_room_is_asked_about(kind: str) -> None:
     values, other = (flood(seed)[:3, 0, :4] for seed in range(2))
