@@ -17,25 +17,22 @@ struct ReplayOptions {
   bool as_edited = false;
 };
 
-void check_files_are_the_runs(const study::StudyDirectory& directory,
-                              const study::Study& study) try {
-  launcher::ModelFiles files(study, directory.path());
-  const auto sure =
-      launcher::changes_since_note(directory.path(), files.model(), files.unsure_parts());
-  if (!sure) {
+// Nothing if no run is known to have counted.
+std::unique_ptr<launcher::ModelFiles> files_of_the_runs(const study::StudyDirectory& directory,
+                                                        const study::Study& study) try {
+  std::optional<nlohmann::json> recorded = newest_model(directory);
+  if (!recorded) recorded = launcher::noted_model(directory.path());
+  if (!recorded) {
     fmt::print(stderr,
                "warning: this directory has no record of the runs' files, so any edit of them goes "
                "unnoticed.\n");
-  } else if (!sure->empty()) {
-    throw UserError(
-        fmt::format("{} since the study's runs, so this would not be the same run.\n  Undo the "
-                    "change, or give --as-edited to run the files as they are now.",
-                    *sure));
-  } else if (const auto maybe = launcher::changes_since_note(directory.path(), files.model(), {});
-             maybe != "") {
-    fmt::print(stderr, "warning: {} since the study's runs. That matters if the run uses it.\n",
-               maybe.value_or(""));
+    return nullptr;
   }
+  auto files = std::make_unique<launcher::ModelFiles>(study, directory.path());
+  const std::string objection =
+      files->objection_to(*recorded, launcher::ModelFiles::Purpose::kReplay);
+  if (!objection.empty()) throw UserError(objection + ".");
+  return files;
 } catch (const std::filesystem::filesystem_error& error) {
   throw UserError(fmt::format("the runs' files cannot be read: {}.\n  Put them back in {}.",
                               error.what(), study.home.string()));
@@ -52,13 +49,13 @@ int replay_run(const std::string& path, const ReplayOptions& options) {
   if (const uint32_t count = newest_run_count(directory); options.run >= count)
     throw UserError(
         fmt::format("the study has no run {}. Its runs are 0 to {}.", options.run, count - 1));
-  if (!options.as_edited) check_files_are_the_runs(directory, study);
+  const auto files = options.as_edited ? nullptr : files_of_the_runs(directory, study);
   const auto say = [](const std::string& news) {
     fmt::print("{}\n", news);
     std::fflush(stdout);
   };
-  const launcher::Replayed done = launcher::replay(directory, study, options.run, options.into,
-                                                   cluster::catch_stop_signals(), say);
+  const launcher::Replayed done = launcher::replay(
+      directory, study, files.get(), options.run, options.into, cluster::catch_stop_signals(), say);
   say(fmt::format(
       "The solver {}, {}. Nothing was sent to the study.\nIts files are in {}, with its log, {}.",
       done.how, done.has_finished ? "and its run was complete" : "before its run was complete",

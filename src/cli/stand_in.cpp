@@ -45,9 +45,9 @@ void check_can_launch(const study::StudyDirectory& directory) {
                         is_there(study.home / program) || on_search_path(program);
   if (!is_found && study.runs.scheduler != study::SchedulerKind::kPacked)
     throw UserError(fmt::format("it does not have the program {}", program));
-  launcher::ModelFiles files(study, directory.path());
   const std::string objection =
-      api::objection_to(files.model(), api.get("/v1/model"), files.unsure_parts());
+      launcher::ModelFiles(study, directory.path())
+          .objection_to(api.get("/v1/model"), launcher::ModelFiles::Purpose::kStandIn);
   if (!objection.empty()) throw UserError(objection);
 }
 
@@ -96,8 +96,19 @@ int go_on(cluster::Roster& roster, const cluster::Commission& commission,
   return code;
 }
 
-int stand_in(const study::StudyDirectory& directory, const std::string& name) {
+// This directory has the folder that its invitation had, and the project may have moved since.
+void follow_the_project(study::StudyDirectory& directory) {
+  const auto commission = cluster::open_commission_in(cluster::Roster(directory));
+  if (!commission) return;
+  study::Study study;
+  study.home = std::filesystem::path(commission->study_file).lexically_normal().parent_path();
+  study.runs.client_memory = directory.identity().client_memory;
+  directory.revise(study);
+}
+
+int stand_in(study::StudyDirectory directory, const std::string& name) {
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
+  follow_the_project(directory);
   cluster::Roster roster(directory);
   const std::string host = name.substr(cluster::kStandInPrefix.size());
   const cluster::HostConfig here = roster.spec(cluster::supervisor_name(host)).value().host_config;

@@ -11,6 +11,7 @@
 #include "cli/operate/given_file.h"
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
+#include "cli/start/model_check.h"
 #include "cli/start/started_study.h"
 #include "cluster/supervisor/processes.h"
 #include "launcher/retry.h"
@@ -198,7 +199,7 @@ void rewrite_results(const study::StudyDirectory& directory) {
 }
 
 // No launcher uses the weights, so this is the one edit that needs no restart.
-int reweight(const std::string& file, const std::string& path) {
+int reweight(const std::string& file, const std::string& path, bool is_same_model) {
   study::Study edited = study::read_study_to_start(file, path);
   const study::StudyDirectory directory = open_original(path);
   const auto servers = start_if_stopped(directory);
@@ -217,6 +218,7 @@ int reweight(const std::string& file, const std::string& path) {
           "the other edits, or give it to `quorra run` or `quorra up`.",
           file));
     }
+    if (!is_same_model) check_weights_were_no_input(before, edited, directory);
     replace_texts(api, roster, present, edited, given);
     const std::string statement = weights_statement(edited.weights, directory.layout().fields);
     fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
@@ -227,12 +229,16 @@ int reweight(const std::string& file, const std::string& path) {
 Command::Action define_reweight(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
   app.add_option("file", *file, "The study file, with its new [weights] table")->required();
-  return [file, path = add_directory_option(app)] {
+  const auto is_same = std::make_shared<bool>();
+  // Lifts a refusal, and has no gain to measure. Off because only the user knows what the solver
+  // reads. See journal/bugs/an-edit-of-a-used-rate-only-reweighted.md.
+  app.add_flag("--same-model", *is_same, "The solver does not use the table's columns of weights");
+  return [file, is_same, path = add_directory_option(app)] {
     try {
-      return reweight(*file, *path);
+      return reweight(*file, *path, *is_same);
     } catch (const Unanswered&) {  // the servers may have been those of a `quorra run` at its end
       if (cluster::catch_stop_signals()) throw;
-      return reweight(*file, *path);
+      return reweight(*file, *path, *is_same);
     }
   };
 }

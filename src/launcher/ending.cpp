@@ -21,18 +21,21 @@ constexpr std::string_view kWaitReasonFile = "notice.txt";
 
 }  // namespace
 
+std::filesystem::path ending_file(const std::filesystem::path& study_dir) {
+  return study_dir / study::Entry::kLauncher / kEndingFile;
+}
+
 void write_ending(const std::filesystem::path& study_dir, const Ending& ending) {
   const nlohmann::json json = {{"outcome", ending.outcome},
                                {"message", ending.message},
                                {"core_time", ending.core_time},
                                {"remarks", ending.remarks}};
-  replace_file(study_dir / study::Entry::kLauncher / kEndingFile,
+  replace_file(ending_file(study_dir),
                json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
-  const std::optional<std::string> text =
-      try_read_file(study_dir / study::Entry::kLauncher / kEndingFile);
+  const std::optional<std::string> text = try_read_file(ending_file(study_dir));
   if (!text) return std::nullopt;
   try {
     const auto json = nlohmann::json::parse(*text);

@@ -25,6 +25,7 @@ struct Ending {
 // The launcher writes it last of all. One that dies without having done so should be restarted.
 void write_ending(const std::filesystem::path& study_dir, const Ending& ending);
 std::optional<Ending> read_ending(const std::filesystem::path& study_dir);
+std::filesystem::path ending_file(const std::filesystem::path& study_dir);
 void clear_ending(const std::filesystem::path& study_dir);
 
 // That maps.nc was written when no more runs were to come. clear_ending() takes it back.

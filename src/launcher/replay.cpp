@@ -103,8 +103,9 @@ void check_is_no_input(const study::Study& study, const fs::path& into) {
 
 }  // namespace
 
-Replayed replay(const study::StudyDirectory& original, const study::Study& study, RunId run,
-                const fs::path& into, const std::atomic<bool>& stop,
+Replayed replay(const study::StudyDirectory& original, const study::Study& study,
+                const ModelFiles* compared, RunId run, const fs::path& into,
+                const std::atomic<bool>& stop,
                 const std::function<void(const std::string&)>& say) try {
   if (fs::exists(into) && !(fs::is_directory(into) && fs::is_empty(into))) {
     throw UserError(
@@ -124,6 +125,7 @@ Replayed replay(const study::StudyDirectory& original, const study::Study& study
   alone.runs.concurrency = 1;
   WorkDirs work_dirs(alone, stand_in.path(), stand_in.credentials(),
                      original.layout().estimator.planned_runs);
+  if (compared) work_dirs.model_files().hold_like(*compared);
   const auto scheduler = make_scheduler(stand_in, alone.runs, allocation, work_dirs);
   int missed = 0;
   for (JobId id = {run, 1};; ++id.attempt) {

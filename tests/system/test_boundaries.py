@@ -22,7 +22,6 @@ from support.viewer import page_link
 from system.test_feed_every_way import SECONDS, STUDY
 from system.test_feed_preview import preview
 from system.test_looks import ENTRIES, WALKS
-from system.test_packages_in_place import extend, study_with_package
 from system.test_work_dirs import WAITS, study_of
 
 
@@ -154,19 +153,6 @@ def test_a_computed_second_name_gives_tar_a_link(
     assert sent(cluster) == [found]
 
 
-def test_a_kind_of_file_that_a_package_writes_in_every_run_is_not_compared(
-    make_cluster: MakeCluster,
-) -> None:
-    code = "(HERE / f'peak-{RUN}.csv').write_text('1')\n"
-    code += "K = max(float(one.read_text()) for one in HERE.glob('*.csv'))"
-    lines = "import flood\nsend(flood.K)"
-    cluster, package = study_with_package(make_cluster, "launcher", code, lines, count=1)
-    cluster.run()
-    (package / "weir.csv").write_text("22")
-    assert extend(cluster, 2).returncode == 0
-    assert sent(cluster) == [1, 22]
-
-
 def test_a_walk_is_taken_for_yours_while_you_are_busy_in_the_directory(
     make_cluster: MakeCluster,
 ) -> None:
@@ -214,23 +200,6 @@ def test_an_unseen_write_to_a_large_input_reaches_no_other_run(
     (cluster.home / "terrain").write_bytes(bytes([5]) + bytes(70 << 20))
     cluster.run()
     assert sent(cluster) == [9, 5]
-
-
-@pytest.mark.parametrize("is_listed", [False, True])
-def test_an_edit_of_software_that_only_the_job_finds_is_refused_only_if_it_is_listed(
-    make_cluster: MakeCluster, tmp_path: Path, is_listed: bool
-) -> None:
-    (checkout := tmp_path / "checkout").mkdir()
-    lines = "send(os.popen('sh $FLOOD/friction.sh').read())"
-    cluster = study_of(make_cluster, lines, count=1, links=[str(checkout)] * is_listed)
-    cluster.environment["FLOOD"] = str(checkout)
-    (checkout / "friction.sh").write_text("echo 1\n")
-    cluster.run()
-    (checkout / "friction.sh").write_text("echo 22\n")
-    cluster.revise({"runs": {"count": 2}})
-    done = cluster.run(check=False)
-    assert ("friction.sh was changed" in done.stderr) == is_listed
-    assert sent(cluster) == ([1] if is_listed else [1, 22])
 
 
 @pytest.mark.parametrize("tls", [False, True])

@@ -207,13 +207,15 @@ def test_a_launched_solver_that_opens_the_table_finds_its_rate(make_cluster: Mak
     assert saved(with_rates_revised_after(SENDS_ITS_RATE, make_cluster)).depth_max.item() == 0.5
 
 
-def test_an_edit_of_a_rate_that_a_launched_solver_used_only_reweights(
-    make_cluster: MakeCluster,
+@pytest.mark.parametrize("command", ["reweight", "run", "up"])
+def test_an_edit_of_a_rate_that_a_launched_solver_may_have_used_is_refused(
+    make_cluster: MakeCluster, command: str
 ) -> None:
     cluster = with_rates_revised_after(SENDS_ITS_RATE, make_cluster)
-    cluster.quorra("reweight", cluster.study_file)
+    refused = cluster.quorra(command, cluster.study_file, check=False)
+    assert refused.returncode == 2 and "--same-model" in refused.stderr
     maps = saved(cluster)
-    assert maps.depth_max.item() == 0.5 and sorted(maps.run_weight.values) == [0.2, 0.7]
+    assert maps.depth_max.item() == 0.5 and sorted(maps.run_weight.values) == [0.1, 0.5]
 
 
 def test_a_solvers_own_rate_may_not_change_if_the_weights_are_in_a_copy(
@@ -231,7 +233,7 @@ def test_a_solvers_own_rate_may_not_change_if_the_weights_are_in_a_copy(
 
 def test_a_rate_that_a_launched_solver_passes_over_may_change(make_cluster: MakeCluster) -> None:
     cluster = with_rates_revised_after(SENDS_ITS_RATE.replace("[:, 1]", "[:, 0]"), make_cluster)
-    cluster.quorra("reweight", cluster.study_file)
+    cluster.quorra("reweight", cluster.study_file, "--same-model")
     assert sorted(saved(cluster).run_weight.values) == [0.2, 0.7]
 
 

@@ -1,5 +1,6 @@
 """A package that runs import from where it lies is part of the model."""
 
+import re
 import shutil
 import subprocess
 import sys
@@ -255,6 +256,12 @@ K = 1
 """
 
 
+def share_as_advised(cluster: Cluster, refusal: str) -> Path:
+    (link,) = re.findall(r'^ +"({home}/.*)"', refusal, re.M)
+    cluster.revise({"runs": {"links": [link]}})
+    return cluster.home / link.removeprefix("{home}/")
+
+
 @each_finder
 def test_a_package_may_write_caches_logs_and_results_in_its_checkout(
     make_cluster: MakeCluster, finder: str
@@ -263,7 +270,11 @@ def test_a_package_may_write_caches_logs_and_results_in_its_checkout(
     cluster, package = study_with_package(
         make_cluster, finder, WRITES, lines, count=4, concurrency=2
     )
-    assert "4 of 4 runs counted" in cluster.run().stdout
+    store = share_as_advised(cluster, cluster.run(check=False).stderr)
+    assert store.samefile(package / "store")
+    for folder in store.iterdir():
+        shutil.rmtree(folder)
+    assert "4 of 4 runs counted" in cluster.run("--same-model").stdout
     (package / "peak-0.dat").unlink()
     assert "6 of 6 runs counted" in extend(cluster, 6).stdout
     (package / "manning.dat").write_text("22")
@@ -295,17 +306,33 @@ def test_a_module_that_seems_newer_than_the_study_costs_only_an_attempt(
 
 
 @each_finder
-def test_a_study_that_has_no_record_of_its_packages_gains_one(
+def test_an_edit_is_refused_though_the_launchers_files_are_gone(
     make_cluster: MakeCluster, finder: str
 ) -> None:
     lines = "import flood\nsend(flood.K)"
     cluster, package = study_with_package(make_cluster, finder, READS, lines, count=1)
     cluster.run()
-    (cluster.dir / "launcher/code").unlink()
-    shutil.rmtree(cluster.dir / "launcher/imports", ignore_errors=True)
-    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+    shutil.rmtree(cluster.dir / "launcher")
     (package / "manning.dat").write_text("22")
-    assert "manning.dat was changed" in extend(cluster, 3).stderr
+    assert "manning.dat was changed" in extend(cluster, 2).stderr
+    (package / "manning.dat").write_text("1")
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+
+
+@pytest.mark.parametrize("name", ["weir.csv", "weir0.csv"])
+def test_a_new_file_is_not_taken_for_a_result_of_the_same_kind(
+    make_cluster: MakeCluster, name: str
+) -> None:
+    code = "(HERE / f'peak-{RUN}.csv').write_text('1')\n"
+    code += "K = max(float(one.read_text()) for one in HERE.glob('*.csv'))"
+    lines = "import flood\nsend(flood.K)"
+    cluster, package = study_with_package(make_cluster, "launcher", code, lines, count=1)
+    cluster.run()
+    (package / name).write_text("22")
+    assert f"{name} was added" in extend(cluster, 2).stderr
+    (package / name).unlink()
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+    assert saved(cluster).depth_values[:, 0, 0].values.tolist() == [1, 1]
 
 
 @each_finder
@@ -428,14 +455,16 @@ send(1)
 
 
 @pytest.mark.parametrize("is_continued", [False, True])
-def test_but_not_of_one_that_every_run_writes(
+def test_one_that_every_run_writes_must_be_shared(
     make_cluster: MakeCluster, is_continued: bool
 ) -> None:
     code = "(HERE / (LAW + '.' + 'CSV'.lower())).write_text(RUN)"
     lines = WRITES_IN_ITS_FIRST_JOB if is_continued else "import flood\nsend(1)"
     runs = {"concurrency": 1, "overlap": False} | {"continue_codes": [85] * is_continued}
     cluster, _ = study_with_package(make_cluster, "launcher", code, lines, count=3, **runs)
-    assert "3 of 3 runs counted" in cluster.run().stdout
+    file = share_as_advised(cluster, cluster.run(check=False).stderr)
+    file.write_text("")
+    assert "3 of 3 runs counted" in cluster.run("--same-model").stdout
 
 
 def test_results_that_have_their_runs_number_cost_no_attempt(make_cluster: MakeCluster) -> None:

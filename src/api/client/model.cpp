@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/ledger/recorded_files.h"
+
 namespace quorra::api {
 namespace {
 
 constexpr size_t kMostChangesNamed = 8;
+constexpr size_t kMostBytesAtOnce = 100 << 10;
 
 std::string in_hex(uint64_t digest) { return fmt::format("{:016x}", digest); }
 
@@ -54,7 +57,7 @@ std::string changes_between(const protocol::Model& before, const protocol::Model
 
 bool only_adds_inputs(const protocol::Model& model, const nlohmann::json& answer) {
   return covers_inputs(model) && !covers_inputs(model_in(answer.at("parts"))) &&
-         objection_to(model, answer).empty();
+         changes_since(model, answer).empty();
 }
 
 nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use) {
@@ -82,20 +85,43 @@ std::string changes_since(protocol::Model model, const nlohmann::json& answer,
       std::erase_if(recorded, [&](const auto& part) { return !has_part(model, part.name); });
   }
   if (!covers_inputs(model)) std::erase_if(recorded, is_input);
+  // Whether attempts get a needless copy of a program depends on how near it lies to the project.
+  const std::string outside = protocol::kInputPart + std::string("../");
+  std::erase_if(recorded, [&](const protocol::ModelPart& part) {
+    return part.name.starts_with(outside) && !has_part(model, part.name) &&
+           std::ranges::binary_search(
+               model, protocol::ModelPart{protocol::kInputPart + part.name.substr(outside.size()),
+                                          part.digest});
+  });
   for (protocol::Model* one : {&recorded, &model})
     std::erase_if(*one, [&](const auto& part) { return unsure.contains(part.name); });
   return recorded == model ? "" : changes_between(recorded, model);
 }
 
-std::string objection_to(const protocol::Model& model, const nlohmann::json& answer,
-                         const std::set<std::string>& unsure) {
-  const std::string changes = changes_since(model, answer, unsure);
-  if (changes.empty()) return "";
-  return fmt::format(
-      "{}, after runs {}, so the maps would mix two models.\n  Undo the change, or use another "
-      "--dir "
-      "for a new study. If the change cannot alter any result, give `quorra run` --same-model",
-      changes, answer.at("runs") == 0 ? "were started that may yet count" : "had counted");
+nlohmann::json model_json(const protocol::Model& model) {
+  nlohmann::json files = nlohmann::json::object();
+  for (const auto& [name, digest] : recorded_files(model)) files[name.substr(1)] = in_hex(digest);
+  return {{"parts", parts_json(fixed_parts(model))}, {"files", std::move(files)}};
+}
+
+RecordedFiles files_in(const nlohmann::json& answer) {
+  RecordedFiles files;
+  for (auto& [name, digest] : model_in(answer.value("files", nlohmann::json::object())))
+    files.emplace(std::move(name), digest);
+  return files;
+}
+
+nlohmann::json record_files(ApiClient& api, const RecordedFiles& files, bool replaces) {
+  nlohmann::json answer;
+  for (auto next = files.begin(); next != files.end();) {
+    protocol::Model some;
+    for (size_t bytes = 0;
+         next != files.end() && bytes < kMostBytesAtOnce && some.size() < protocol::kMostModelParts;
+         bytes += next++->first.size())
+      some.push_back({next->first, next->second});
+    answer = api.post("/v1/models", {{"files", parts_json(some)}, {"same", replaces}});
+  }
+  return answer;
 }
 
 }  // namespace quorra::api

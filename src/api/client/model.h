@@ -1,6 +1,7 @@
 // A model, as /v1/model and messages show it.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -22,14 +23,18 @@ std::string changes_between(const protocol::Model& before, const protocol::Model
 bool only_adds_inputs(const protocol::Model& model, const nlohmann::json& answer);
 // Offers the model to the ledger, and returns what that then has: an answer of /v1/model.
 nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use);
-// How `model` differs from that of the answer, as changes_between() says; or nothing. The rules are
-// those of objection_to().
+// How `model` differs from the fixed parts of that answer, as changes_between() says; or nothing.
+// Inputs are compared only if both cover them. A new one, or one of the `unsure` parts, is left
+// for a run's use to decide.
 std::string changes_since(protocol::Model model, const nlohmann::json& answer,
                           const std::set<std::string>& unsure = {});
-// Why runs may not be launched from `model` after that answer, with the remedy; or nothing. Inputs
-// are compared only if both cover them. A new one, or one of the `unsure` parts, is refused only
-// once a run has tried it.
-std::string objection_to(const protocol::Model& model, const nlohmann::json& answer,
-                         const std::set<std::string>& unsure = {});
+
+using RecordedFiles = std::map<std::string, uint64_t>;
+// The "parts" and "files" of an answer, for a model as the ledger has it.
+nlohmann::json model_json(const protocol::Model& model);
+RecordedFiles files_in(const nlohmann::json& answer);
+// Adds those that the ledger lacks; or `replaces` them all, where zero removes one. Returns an
+// answer of /v1/model. There must be at least one.
+nlohmann::json record_files(ApiClient& api, const RecordedFiles& files, bool replaces);
 
 }  // namespace quorra::api

@@ -1,6 +1,8 @@
 // Gets at a study's maps, whether or not it is running. Everything here throws UserError.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "api/export/export.h"
 #include "cluster/roster/node_lock.h"
 
@@ -11,6 +13,9 @@ bool results_are_current(const study::StudyDirectory& directory);
 
 // The study by the newest definition that can be had here, without starting its servers.
 study::Study newest_study(const study::StudyDirectory& directory);
+
+// Likewise, its model, as /v1/model gives it. Nothing unless a run has counted.
+std::optional<nlohmann::json> newest_model(const study::StudyDirectory& directory);
 
 // Likewise, its number of runs, which `quorra extend` may have raised.
 uint32_t newest_run_count(const study::StudyDirectory& directory);

@@ -258,7 +258,6 @@ PlannedCommand plan_inputs(const study::Study& study, const Templates& templates
       const bool is_absolute = word.starts_with('/'), is_whole = filled.substr(start) == word;
       if (is_absolute) {  // one with a placeholder is shared on purpose, or is the run's own
         if (argument.find(word) == argument.npos || follows(kOptionsOfMounts)) continue;
-        std::ranges::copy(pasted.to_watch(word), std::back_inserter(command.watched));
         if (!pasted.is_copied(word)) continue;
       }
       const auto real = plan.add_word(word, need_for(argument, word, values));

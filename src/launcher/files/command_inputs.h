@@ -14,7 +14,6 @@ std::vector<std::string> words_in(std::string line);
 
 struct PlannedCommand {
   std::vector<std::string> words;
-  std::vector<study::SharedInput> watched;
   // A run is shown the study file's folder as a place, so what it writes there may be a result.
   bool may_write_beside_itself = false;
 };

@@ -22,7 +22,7 @@ uint64_t inodes_left_by_runs(const study::RunsSpec& runs) {
 uint64_t inodes_of_running_attempts(const study::Study& study) try {
   if (study.runs.command.empty()) return 0;
   const Templates templates(study, {});
-  PastedPaths pasted(study.home, {}, false);
+  PastedPaths pasted(study.home, {});
   TreeMemory memory;
   TreePlan plan(std::filesystem::canonical(study.home), {}, templates.results(), memory);
   plan_inputs(study, templates, {{"home", study.home}}, ".", pasted, plan);

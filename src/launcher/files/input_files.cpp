@@ -56,10 +56,37 @@ bool is_no_path(int error) { return shows_absence(error) || !may_pass(error); }
 
 std::string start_of(const fs::path& file, size_t most) { return part_of(file, 0, most); }
 
+uint64_t stamp_of(const fs::path& file) {
+  struct statx status {};
+  if (!look([&] {
+        return ::statx(AT_FDCWD, reach(file).c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS,
+                       &status) == 0;
+      })) {
+    if (may_pass(errno)) throw FileError("examine", file, errno);
+    return 0;
+  }
+  const std::vector<uint64_t> facts = {status.stx_ino,
+                                       status.stx_size,
+                                       uint64_t(status.stx_mtime.tv_sec),
+                                       status.stx_mtime.tv_nsec,
+                                       uint64_t(status.stx_ctime.tv_sec),
+                                       status.stx_ctime.tv_nsec};
+  return checksum(encode(facts));
+}
+
+uint64_t sample_of(const fs::path& file, study::FileState state) {
+  constexpr uint64_t kPiece = 64 << 10, kPieces = 64;
+  uint64_t digest = state.size;
+  for (uint64_t at = 0; at < state.size; at += std::max(kPiece, state.size / kPieces))
+    digest = checksum(bytes_of(part_of(file, at, kPiece)), digest);
+  return digest;
+}
+
 uint64_t digest_of(const fs::path& file, study::FileState state) {
   static std::mutex mutex;
-  static std::map<std::string, std::pair<study::FileState, uint64_t>> known;
-  if (const std::scoped_lock lock(mutex); known.contains(file) && known[file].first == state)
+  static std::map<std::string, std::pair<uint64_t, uint64_t>> known;
+  const uint64_t stamp = stamp_of(file);
+  if (const std::scoped_lock lock(mutex); known.contains(file) && known[file].first == stamp)
     return known[file].second;
   uint64_t digest = state.size;
   for (uint64_t at = 0; at < state.size; at += std::max(kBlock, state.size / kMostBlocks)) {
@@ -67,7 +94,7 @@ uint64_t digest_of(const fs::path& file, study::FileState state) {
     if (block.empty()) return 0;
     digest = checksum(bytes_of(block), digest);
   }
-  if (const std::scoped_lock lock(mutex); state.size > kBlock) known[file] = {state, digest};
+  if (const std::scoped_lock lock(mutex); state.size > kBlock) known[file] = {stamp, digest};
   return digest;
 }
 

@@ -19,10 +19,15 @@ bool is_no_path(int error);
 // Up to `most` bytes. None if it has gone, or this user may not read it.
 std::string start_of(const std::filesystem::path& file, size_t most);
 
+// Of its inode, size and both times, so any change of the file changes it. Zero if it is not there.
+uint64_t stamp_of(const std::filesystem::path& file);
+
 constexpr uint64_t kMostDigested = 16ULL << 30;
 // Of all its bytes; or beyond that, of as many that are spread evenly. Zero if start_of() would
-// give none. It is read once for each state.
+// give none. It is read once for each stamp.
 uint64_t digest_of(const std::filesystem::path& file, study::FileState state);
+// Of 4 MiB that are spread evenly, and its size.
+uint64_t sample_of(const std::filesystem::path& file, study::FileState state);
 
 // A script, a module, a program or a library.
 bool is_code(const std::filesystem::path& file, mode_t mode);

@@ -298,7 +298,6 @@ void KeptTree::record(std::vector<Placed>& placed, const fs::path& restart_dir,
     given_[spot] = given;
   }
   sync_path(top_.parent_path());
-  if (note_.began_ns == 0) note_.began_ns = FileState::of(top_ / kLikenesses).value().written_ns;
   note_.top = top_;
   note_.restart_dir = restart_dir.filename();
   note_.half_made.clear();

@@ -26,7 +26,6 @@ class KeptTree {
   const std::filesystem::path& top() const { return top_; }
   const std::string& home() const { return note_.home; }
   const std::vector<std::string>& missed() const { return note_.missed; }
-  int64_t began_ns() const { return note_.began_ns; }
   // Whether it is still there, and its files go with the checkpoint in this folder.
   bool goes_with(const std::filesystem::path& restart_dir) const;
   // With the study's directory.
@@ -68,11 +67,10 @@ class KeptTree {
   struct Note {
     uint32_t first = 0, last = 0;  // the attempts that have worked at this path
     std::string top, home, restart_dir;
-    int64_t began_ns = 0;
     std::vector<Given> given;
     std::vector<std::string> half_made;  // spots
     std::vector<std::string> missed;     // see TreeMemory
-    QUORRA_FIELDS(first, last, top, home, restart_dir, began_ns, given, half_made, missed)
+    QUORRA_FIELDS(first, last, top, home, restart_dir, given, half_made, missed)
   };
   KeptTree(std::filesystem::path run_dir, Note note);
   void save();

@@ -29,12 +29,26 @@ std::filesystem::path unnamed_in(const std::filesystem::path& study_dir) {
   return study_dir / study::Entry::kLauncher / "unnamed";
 }
 
+StartRefused unrecorded(const api::ApiError& error) {
+  return StartRefused(std::string("its model could not be recorded: ") + error.what(),
+                      !error.temporary());
+}
+
 }  // namespace
 
 void hold_to_one_model(ModelFiles& files, const study::StudyDirectory& directory,
                        const std::atomic<bool>& stop) {
   const auto api = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                     [&stop] { return stop.load(); });
+  files.record_with([api, path = directory.path()](const auto& news, bool replaces) {
+    try {
+      const nlohmann::json answer = api::record_files(*api, news, replaces);
+      note_model(path, answer);
+      return api::files_in(answer);
+    } catch (const api::ApiError& error) {
+      throw unrecorded(error);
+    }
+  });
   files.approve_with([&files, api, name = std::string(), timeline = directory.timeline(),
                       path = directory.path(),
                       ask_at = std::optional<Clock::time_point>()](bool has_changed) mutable {
@@ -45,15 +59,13 @@ void hold_to_one_model(ModelFiles& files, const study::StudyDirectory& directory
       answer = api::offer_model(*api, {files.model()});
     } catch (const api::ApiError& error) {
       if (ask_at) return name;
-      throw StartRefused(std::string("its model could not be recorded: ") + error.what(),
-                         !error.temporary());
+      throw unrecorded(error);
     }
     ask_at.reset();
     note_model(path, answer);
-    files.hold_to(api::model_in(answer.at("parts")), answer.at("runs") > 0);
-    if (!api::objection_to(files.model(), answer, files.unsure_parts()).empty()) {
+    if (!files.objection_to(answer).empty()) {
       files.forget();  // the user may have declared an edit, or undone one
-      const std::string objection = api::objection_to(files.model(), answer, files.unsure_parts());
+      const std::string objection = files.objection_to(answer);
       if (!objection.empty()) throw UserError(objection);
     }
     if (answer.at("runs") > 0) ask_at = Clock::now() + kAskAgainAfter;
@@ -62,28 +74,23 @@ void hold_to_one_model(ModelFiles& files, const study::StudyDirectory& directory
 }
 
 void note_model(const std::filesystem::path& study_dir, const nlohmann::json& answer) try {
-  if (answer.at("runs") == 0 || answer.at("digest").is_null()) return;
-  const std::string note = answer.at("parts").dump();
+  if (answer.at("digest").is_null()) return;
+  const std::string note = nlohmann::json{{"parts", answer.at("parts")},
+                                          {"files", answer.at("files")},
+                                          {"runs", answer.at("runs") > 0 ? 1 : 0}}
+                               .dump();
   if (try_read_file(note_in(study_dir)) != note) replace_hint(note_in(study_dir), note);
 } catch (const FileError&) {
   // The ledger has it.
 }
 
-void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model,
-                       const std::set<std::string>& unsure) try {
-  const auto parts = nlohmann::json::parse(try_read_file(note_in(study_dir)).value_or(""));
-  if (only_names_what_was_asked(study_dir, model, parts)) return;
-  const std::string objection = api::objection_to(model, {{"parts", parts}, {"runs", 1}}, unsure);
-  if (!objection.empty()) throw UserError(objection + ".");
-} catch (const nlohmann::json::exception&) {
-  // There is no sound note.
-}
-
-std::optional<std::string> changes_since_note(const std::filesystem::path& study_dir,
-                                              const protocol::Model& model,
-                                              const std::set<std::string>& unsure) try {
-  const auto parts = nlohmann::json::parse(try_read_file(note_in(study_dir)).value_or(""));
-  return api::changes_since(model, {{"parts", parts}}, unsure);
+std::optional<nlohmann::json> noted_model(const std::filesystem::path& study_dir) try {
+  auto note = nlohmann::json::parse(try_read_file(note_in(study_dir)).value_or(""));
+  if (!note.contains("files") || !note["files"].is_object())  // as in stored format 12
+    note = {{"parts", note}, {"runs", 1}};
+  api::model_in(note.at("parts"));
+  api::files_in(note);
+  return note.at("runs") > 0 ? std::optional(note) : std::nullopt;
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

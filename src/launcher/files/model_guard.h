@@ -16,17 +16,11 @@ namespace quorra::launcher {
 void hold_to_one_model(ModelFiles& files, const study::StudyDirectory& directory,
                        const std::atomic<bool>& stop);
 
-// The directory keeps the last answer of /v1/model that had counted runs, so that a start can be
-// refused before it has changed anything. It may be missing or old, so it never allows a start.
+// The directory keeps the last answer of /v1/model, so that a start can be refused before it has
+// changed anything, and a replay needs no servers. It may be old, so it never allows a start.
 void note_model(const std::filesystem::path& study_dir, const nlohmann::json& answer);
-// Throws UserError if that note objects to this study's model.
-void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model,
-                       const std::set<std::string>& unsure);
-
-// How the model differs from that note; empty if it does not, and nothing if there is no note.
-std::optional<std::string> changes_since_note(const std::filesystem::path& study_dir,
-                                              const protocol::Model& model,
-                                              const std::set<std::string>& unsure);
+// Nothing if there is no sound note, or no run had counted.
+std::optional<nlohmann::json> noted_model(const std::filesystem::path& study_dir);
 
 // The user is being asked to list these in runs.links. No run that has counted used them.
 void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names);

@@ -1,25 +1,21 @@
 #include "launcher/files/pasted_paths.h"
 
-#include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <sstream>
+#include <utility>
 
 #include "launcher/files/input_files.h"
 #include "launcher/files/templates.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
-#include "study/directory/entries.h"
 
 namespace quorra::launcher {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A record is this, or the files to watch, each followed by a zero byte.
-constexpr char kCopied[] = "copied";
 constexpr size_t kMostEntries = 2000;
 constexpr std::array kMachines = {"/dev", "/etc", "/opt", "/proc", "/run", "/sys", "/usr"};
 // A user's files may lie below these, but the whole of one is no input.
@@ -27,13 +23,10 @@ constexpr std::array kTops = {"/", "/boot", "/home", "/media", "/mnt", "/srv", "
 
 }  // namespace
 
-PastedPaths::PastedPaths(fs::path home, fs::path study_dir, bool records)
-    : home_(std::move(home)), study_dir_(std::move(study_dir)), records_(records) {}
-
-std::string PastedPaths::examine(const fs::path& path) const {
+PastedPaths::Place PastedPaths::examine(const fs::path& path) const {
   struct stat status {};
   if (!look([&] { return ::stat(reach(path).c_str(), &status) == 0; })) {
-    if (is_no_path(errno)) return "";
+    if (is_no_path(errno)) return {};
     throw FileError("examine", path, errno);
   }
   const fs::path real = fs::canonical(reach(path)), home = fs::canonical(reach(home_));
@@ -43,20 +36,21 @@ std::string PastedPaths::examine(const fs::path& path) const {
   if ((status.st_mode & S_ISVTX) || (!is_inside && std::ranges::count(kTops, real.native()) > 0) ||
       (!is_inside && std::ranges::any_of(kMachines, holds_it)) ||
       (is_within(real, study_dir) && !is_within(home, study_dir)))
-    return "";
-  std::string files;
+    return {};
+  Place place;
   const auto add = [&](const fs::path& file) {
-    if (study::FileState::of(file).value_or(study::FileState()).size > 0 && !is_litter(file) &&
+    const study::FileState state = study::FileState::of(file).value_or(study::FileState());
+    if (state.size > 0 && state.written_ns <= began_ns_ && !is_litter(file) &&
         !may_be_a_log(file, file.parent_path() == home))
-      files += file.native() + '\0';
+      place.inputs.push_back(file);
   };
   if (!S_ISDIR(status.st_mode)) {
     if (S_ISREG(status.st_mode) && is_code(real, status.st_mode))
-      return is_inside && start_of(real, 4) != "\177ELF" ? kCopied : "";
+      return {is_inside && start_of(real, 4) != "\177ELF"};
     add(real);
-    return files;
+    return place;
   }
-  if (is_environment(real)) return "";
+  if (is_environment(real)) return {};
   size_t entries = 0;
   for (fs::recursive_directory_iterator entry(real, fs::directory_options::skip_permission_denied),
        end;
@@ -69,31 +63,57 @@ std::string PastedPaths::examine(const fs::path& path) const {
   }
   const bool can_be_copied = entries <= kMostEntries && !is_within(home, real) &&
                              !is_within(study_dir, real) && status.st_uid == ::geteuid();
-  return can_be_copied && !files.empty() ? kCopied : files;
+  place.is_copied = can_be_copied && !place.inputs.empty();
+  return place;
 }
 
-const std::string& PastedPaths::record_of(const fs::path& path) {
+bool PastedPaths::may_be_an_input(const fs::path& path) const {
+  std::error_code error;
+  const fs::path folder = fs::canonical(reach(path.parent_path()), error);
+  if (error || !path.has_filename()) return false;
+  const fs::path real = fs::weakly_canonical(reach(path), error);
+  const fs::file_status status = fs::status(reach(path), error);
+  const auto holds_it = [&](const char* top) { return is_within(real, top); };
+  const bool is_inside = is_within(real, fs::canonical(reach(home_)));
+  return (!fs::exists(status) || fs::is_regular_file(status)) &&
+         (is_inside || std::ranges::none_of(kMachines, holds_it)) &&
+         !is_within(real, fs::weakly_canonical(reach(study_dir_))) &&
+         !is_environment(folder.parent_path()) && !path.filename().native().starts_with("quorra") &&
+         !is_litter(path) && !may_be_a_log(path, true) &&
+         study::FileState::of(path).value_or(study::FileState()).written_ns <= began_ns_;
+}
+
+bool PastedPaths::hold_to(std::map<std::string, bool> are_copied, int64_t began_ns) {
   const std::scoped_lock lock(mutex_);
-  if (const auto found = known_.find(path); found != known_.end()) return found->second;
-  const fs::path file = study_dir_ / study::Entry::kLauncher /
-                        fmt::format("pasted/{:016x}", checksum(bytes_of(path.native())));
-  std::optional<std::string> record = is_there(file) ? read_file(file) : std::nullopt;
-  if (!record) {
-    record = examine(path);
-    if (records_) replace_file(file, *record);
-  }
-  return known_[path] = *record;
+  recorded_ = std::move(are_copied);
+  const auto differs = [&](const auto& answer) {
+    const auto recorded = recorded_.find(answer.first);
+    return recorded == recorded_.end() ? began_ns != began_ns_ : recorded->second != answer.second;
+  };
+  const bool has_changed = std::erase_if(answers_, differs) > 0;
+  if (began_ns != began_ns_) began_ns_ = began_ns;
+  return has_changed;
 }
 
-bool PastedPaths::is_copied(const fs::path& path) { return record_of(path) == kCopied; }
+bool PastedPaths::is_copied(const fs::path& spelling) {
+  const std::scoped_lock lock(mutex_);
+  const fs::path path = (spelling / "").lexically_normal().parent_path();
+  if (!answers_.contains(path))
+    answers_[path] = recorded_.contains(path) ? recorded_[path] : examine(spelling).is_copied;
+  return answers_[path];
+}
 
-std::vector<study::SharedInput> PastedPaths::to_watch(const fs::path& path) {
-  std::vector<study::SharedInput> inputs;
-  std::istringstream files(is_copied(path) ? "" : record_of(path));
-  for (std::string file; std::getline(files, file, '\0');) {
-    if (const auto state = study::FileState::of(file)) inputs.push_back({file, *state});
-  }
-  return inputs;
+std::map<std::string, bool> PastedPaths::answers() {
+  const std::scoped_lock lock(mutex_);
+  return answers_;
+}
+
+bool PastedPaths::shares(const fs::path& file) {
+  return std::ranges::any_of(answers(), [&](const auto& one) {
+    std::error_code error;
+    const fs::path real = fs::canonical(reach(one.first), error);
+    return !error && !one.second && is_within(file, real);
+  });
 }
 
 }  // namespace quorra::launcher

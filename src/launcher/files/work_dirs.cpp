@@ -174,7 +174,7 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
       credentials_(std::move(credentials)),
       planned_runs_(planned_runs),
       guarded_(may_be_exchanged(study_dir_)),
-      files_(study_, study_dir_, true),
+      files_(study_, study_dir_),
       results_(study_, study_dir_, credentials_),
       stock_(study_dir_, study_.runs.scheduler != study::SchedulerKind::kLocal,
              [this] { return unreleased_trees(); }),
@@ -209,14 +209,10 @@ void WorkDirs::refuse_if_tried(const Changes& changes) const {
     if (change != Change::kAddedInPlace && !memory_.missed_twice.contains(path) &&
         !(was_added && memory_.missed_twice.contains(fs::path(path).parent_path())))
       continue;
-    throw UserError(fmt::format(
-        "{} was {} after runs had begun, and a run uses it, so the maps would mix two models.\n  "
-        "Undo the change, or use another --dir for a new study. If the change cannot alter any "
-        "result, give `quorra run` --same-model",
-        path,
-        was_added                    ? "added"
-        : change == Change::kRemoved ? "removed"
-                                     : "changed"));
+    const char* const how = was_added                    ? "added"
+                            : change == Change::kRemoved ? "removed"
+                                                         : "changed";
+    throw UserError(files_.refusal(fmt::format("{} was {}, and a run uses it", path, how)));
   }
 }
 
@@ -295,7 +291,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   spec.command = command.words;
   files_.mark_removed(plan);
   if (is_noexec) refuse_programs(plan, spec.command, study_dir_);
-  const Changes changes = files_.changes_in(plan);
+  const Changes changes = files_.changes_in(plan, id.run);
   refuse_if_tried(changes);
   refuse_if_unnamed(plan);
   if (!memory_.unnamed_at_first)
@@ -326,12 +322,11 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   site.kept = kept ? &*kept : nullptr;
   site.runs = study_.runs.count;
   site.at_once = at_once();
-  std::vector<study::SharedInput> watched = command.watched;
+  std::vector<study::SharedInput> watched;
   if (const auto state = study::FileState::of(study_.design.file)) {
     site.table = fs::canonical(reach(study_.design.file));
     const bool is_shared =
-        meant_to_be_shared(study_).contains(site.table) ||
-        std::ranges::count(watched, site.table.native(), &study::SharedInput::original) > 0;
+        meant_to_be_shared(study_).contains(site.table) || files_.pasted().shares(site.table);
     if (is_shared) watched.push_back({site.table, *state});
     site.shares_table = is_shared;
     site.table_bytes = given_table_.bytes_for(id.run, is_shared);
@@ -353,8 +348,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   if (plan.hints().words.contains("git")) give_own_repositories(plan, site);
   files_.confirm();
   std::ranges::copy(files_.packages(), std::back_inserter(tree.uncopied.shared));
-  tree.uncopied.is_among_the_first = files_.is_learning() && !upsets_.contains(id.run);
-  if (files_.changes_in(plan) != changes) throw StartRefused(kChangedMeanwhile, false);
+  if (files_.changes_in(plan, id.run) != changes) throw StartRefused(kChangedMeanwhile, false);
   if (std::string& program = spec.command.front(); program == "quorra") {
     program = own_program();  // for `quorra feed`, which must be of the study's version
   } else if (program.find('/') == program.npos &&
@@ -500,10 +494,8 @@ std::optional<std::string> WorkDirs::changed_input(JobId id) try {
   if (restarts_) restarts_->refuse(id.run);
   if ((fault->is_unsure || !fault->written.empty()) && ++upsets_[id.run] > kMostUpsets) {
     if (fault->is_unsure) return std::nullopt;  // so it is taken for the run's own fault
-    question_ = fmt::format(
-        "{} is written while the runs use it, so none of those counts.\n  If each run needs its "
-        "own, name it by a relative path. If they are meant to share it, name it as {{home}}/...",
-        fault->written);
+    question_ = fmt::format("{} is written while the runs use it, so none of those counts.\n  {}",
+                            fault->written, files_.if_the_runs_write(fault->written));
   }
   return fault->reason;
 } catch (const std::runtime_error&) {
@@ -542,13 +534,8 @@ void WorkDirs::remark_on_late_use(JobId id) {
 
 void WorkDirs::release(JobId id, bool counted) {
   prepared_.erase(work_dir(id));
-  int64_t began_ns = 0;
+  files_.after_a_job(id.run, counted);
   try {
-    if (counted && files_.is_learning()) {
-      const auto note = study::FileState::of(tree_of(id) / kLikenesses);
-      const auto kept = restarts_ ? KeptTree::of_run(work_dir(id)) : std::nullopt;
-      began_ns = kept ? kept->began_ns() : note ? note->written_ns : 0;
-    }
     if (counted && has_series_) remark_on_late_use(id);
     if (counted && restarts_) restarts_->close(id.run, study_.runs.remove_work_dirs);
     if (!counted && restarts_ && keep_for_the_next_job(id)) return;
@@ -556,7 +543,6 @@ void WorkDirs::release(JobId id, bool counted) {
     spdlog::warn("run {}: its restart folder or its inputs stay: {}", id.run, error.what());
     if (!counted) return;
   }
-  if (counted) files_.after_a_counted_job(began_ns);
   counted ? collector_.collect(id, is_large(id)) : collector_.forget(id);
 }
 
@@ -592,7 +578,6 @@ void WorkDirs::add_to_log(JobId id, const std::string& text) {
 
 std::string WorkDirs::conclude(bool is_last) try {
   collector_.wait();
-  files_.after_the_last_job();
   if (is_last) stock_.clear();
   return fmt::to_string(fmt::join(collector_.remarks(), "\n\n"));
 } catch (const std::runtime_error& error) {

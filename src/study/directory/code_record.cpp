@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <regex>
 #include <set>
 
@@ -21,17 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path record_in(const fs::path& study_dir) { return study_dir / Entry::kLauncher / "code"; }
-
-std::string series_of(const fs::path& file) {
-  std::string name = file.filename();
-  std::erase_if(name, [](unsigned char letter) { return std::isdigit(letter); });
-  return file.parent_path() / name;
-}
-
-std::string wildcard_for(const fs::path& file) {
-  return file.parent_path() / ('*' + file.extension().native());
-}
+fs::path record_in(const fs::path& study_dir) { return study_dir / Entry::kLauncher / "in-place"; }
 
 // `which` is STATX_CTIME or STATX_BTIME. Many file systems do not keep the second.
 std::optional<int64_t> time_of(const fs::path& path, unsigned which, int flags = 0) {
@@ -117,82 +106,77 @@ std::optional<fs::path> changed_module(const CodeRecord& record, const fs::path&
   return changed;
 }
 
-// With whether each is in an unsure package.
-std::map<fs::path, bool> folders_of_data(const CodeRecord& record) {
-  std::map<fs::path, bool> folders;
-  for (const CodeRecord::File& file : record.files) {
-    const fs::path folder = fs::path(file.path).parent_path();
-    if (!file.package.empty() && !folders.contains(folder))
-      folders[folder] = record.is_unsure(file.package);
+// One attempt's look at the data that it uses in place.
+class DataCheck {
+ public:
+  DataCheck(const CodeRecord& record, const fs::path& study_dir, const fs::path& work_dir,
+            uint32_t claim)
+      : record_(record),
+        study_dir_(study_dir),
+        run_(work_dir.parent_path().filename()),
+        began_ns_(beginning_of(work_dir).value_or(INT64_MAX)) {
+    for (const SharedInput& input : uncopied_inputs_of(work_dir, claim).shared)
+      watched_.insert(input.original);
   }
-  return folders;
-}
 
-// A file that has appeared beside a package's data, where a wildcard may have taken it.
-// The launcher has judged any of another suffix that is older than the attempt.
-std::optional<fs::path> added_data(const CodeRecord& record, const fs::path& work_dir) {
-  const auto is_amid_data = [&](const fs::path& path) {
-    return !record.is_learning &&
-           time_of_change(path) >= beginning_of(work_dir).value_or(INT64_MAX) &&
-           record.holds_only_data(path.parent_path());
-  };
-  for (const auto& [folder, is_unsure] : folders_of_data(record)) {
+  std::optional<fs::path> changed_or_added(const std::vector<std::string>& modules) {
+    // A file may be exchanged for one of the same size and time of writing.
+    for (const auto& [path, changed_ns] : record_.files) {
+      const int64_t now = changed_ns == 0 ? 0 : time_of_change(path).value_or(0);
+      if (now >= began_ns_ && (now != changed_ns || !watched_.contains(path))) return path;
+    }
+    for (const std::string& path : record_.unwritten) {
+      if (FileState::of(path).value_or(FileState()).size > 0) return path;
+    }
+    for (const CodeRecord::Folder& package : record_.packages) {
+      if (const auto file = added_in(package.path, package, true)) return file;
+    }
+    const std::array workspaces = workspaces_in(study_dir_);
+    for (const fs::path module : modules) {  // the launcher has yet to hear of these packages
+      const fs::path folder = module.parent_path();
+      if (!is_there(folder / "__init__.py") || !source_of(module, workspaces, began_ns_)) continue;
+      if (const auto file = added_in(folder, {folder}, false)) return file;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Nothing says who wrote a file, but one that has the number of a run at work is its result.
+  bool is_result(const fs::path& file, const fs::path& package) const {
+    return record_.is_result(file) ||
+           std::ranges::any_of(numbers_in(file, package), [&](const auto& one) {
+             return one.first == run_ ||
+                    (record_.is_new && is_there(study_dir_ / Entry::kRuns / one.first));
+           });
+  }
+
+  std::optional<fs::path> added_in(const fs::path& folder, const CodeRecord::Folder& package,
+                                   bool is_recorded) {
     std::error_code error;  // as in a container that lacks the folder
+    if (!seen_.insert(fs::canonical(folder, error)).second) return std::nullopt;
     for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
       const fs::path& path = entry.path();
-      if (!record.find(path) && !is_never_data(path) && !record.is_output(path) &&
-          !(record.is_learning && is_numbered(path)) && entry.is_regular_file(error) &&
-          (record.has_data_like(path) || is_amid_data(path)) &&
-          (!is_unsure || may_have_been_read(path)))
-        return path;
-    }
-  }
-  return std::nullopt;
-}
-
-// Nothing says who wrote a file. So one that appears in a package during a first attempt may be
-// the user's, which the attempt has missed and later ones would read. Only a file that has the
-// run's own number is surely a result, and so are the others of its series.
-std::optional<fs::path> appeared_meanwhile(const CodeRecord& record, const fs::path& study_dir,
-                                           const fs::path& work_dir,
-                                           const std::vector<std::string>& modules) {
-  const int64_t began_ns = beginning_of(work_dir).value_or(INT64_MAX);
-  const std::regex own_number("(.*\\D)?0*" + work_dir.parent_path().filename().native() +
-                              "(\\D.*)?");
-  const auto is_own = [&](const fs::path& path) {
-    return std::regex_match(path.stem().native(), own_number);
-  };
-  const auto is_a_package = [](const fs::path& folder) { return is_there(folder / "__init__.py"); };
-  std::map<fs::path, bool> folders = folders_of_data(record);
-  for (const fs::path folder : record.packages) {
-    if (folder.filename() != ".") folders.emplace(folder, record.is_unsure(folder));
-  }
-  const std::array workspaces = workspaces_in(study_dir);
-  for (const fs::path module : modules) {
-    if (!folders.contains(module.parent_path()) && is_a_package(module.parent_path()) &&
-        source_of(module, workspaces, began_ns))
-      folders.emplace(module.parent_path(), false);
-  }
-  for (const auto& [folder, is_unsure] : folders) {
-    std::vector<fs::path> written;
-    std::set<std::string> own_series;
-    std::error_code error;
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-      const fs::path& path = entry.path();
-      if (is_unsure || is_never_data(path) || path.extension() == ".py" || record.find(path) ||
-          folders.contains(path) || time_of_change(path) < began_ns)
+      if (watched_.contains(path) || is_never_data(path) || path.extension() == ".py" ||
+          std::ranges::binary_search(record_.passed_over, path.native()))
         continue;
-      if (is_own(path)) own_series.insert(series_of(path));
-      if (!entry.is_directory(error) ||
-          (is_a_package(folder) && std::ranges::none_of(list_folder(path), is_own)))
-        written.push_back(path);
+      if (entry.is_directory(error)) {
+        if (!package.is_whole || record_.is_result(path / "-")) continue;
+        if (const auto file = added_in(path, package, is_recorded)) return file;
+      } else if (entry.is_regular_file(error) && !is_result(path, package.path) &&
+                 ((is_recorded && !record_.find(path)) || time_of_change(path) >= began_ns_) &&
+                 (!package.is_unsure || may_have_been_read(path))) {
+        return path;
+      }
     }
-    for (const fs::path& path : written) {
-      if (!own_series.contains(series_of(path))) return path;
-    }
+    return std::nullopt;
   }
-  return std::nullopt;
-}
+
+  const CodeRecord& record_;
+  const fs::path study_dir_;
+  const std::string run_;
+  const int64_t began_ns_;
+  std::set<fs::path> watched_, seen_;
+};
 
 }  // namespace
 
@@ -204,17 +188,6 @@ std::optional<CodeRecord> CodeRecord::read(const fs::path& study_dir) try {
   return std::nullopt;
 }
 
-CodeRecord CodeRecord::begin(const fs::path& study_dir) {
-  CodeRecord record = {.outputs = read(study_dir).value_or(CodeRecord()).outputs};
-  replace_file(record_in(study_dir), [&](int draft) {
-    struct stat status {};
-    if (::fstat(draft, &status) != 0) throw FileError("examine", record_in(study_dir), errno);
-    record.since_ns = status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
-    return std::string(text_of(encode(record)));
-  });
-  return record;
-}
-
 void CodeRecord::write(const fs::path& study_dir) const {
   replace_file(record_in(study_dir), text_of(encode(*this)));
 }
@@ -224,61 +197,36 @@ const CodeRecord::File* CodeRecord::find(const std::string& path) const {
   return found != files.end() && found->path == path ? &*found : nullptr;
 }
 
-bool CodeRecord::is_unsure(const fs::path& package) const {
-  return std::ranges::count(packages, (package / ".").native()) > 0;
-}
-
-void CodeRecord::add(File file) {
-  const auto place = std::ranges::lower_bound(files, file.path, {}, &File::path);
-  files.insert(place, std::move(file));
-}
-
-bool CodeRecord::has_data_like(const fs::path& file) const {
-  const std::string folder = file.parent_path() / "", wildcard = wildcard_for(file);
-  for (auto next = std::ranges::lower_bound(files, folder, {}, &File::path);
-       next != files.end() && next->path.starts_with(folder); ++next) {
-    if (!next->package.empty() && wildcard_for(next->path) == wildcard) return true;
-  }
-  return false;
-}
-
-bool CodeRecord::holds_only_data(const fs::path& folder) const {
-  const auto is_here = [&](const fs::path& path) { return path.parent_path() == folder; };
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-    if (entry.path().extension() == ".py") return false;
-  }
-  return std::ranges::none_of(outputs, is_here) && std::ranges::any_of(files, is_here, &File::path);
-}
-
-std::string CodeRecord::kind_of_output(const fs::path& file) const {
-  const auto has = [&](const std::string& kind) { return std::ranges::count(outputs, kind) > 0; };
-  if (outputs.empty() || find(file)) return "";
+bool CodeRecord::is_result(const fs::path& file) const {
+  const auto has = [&](const std::string& series) {
+    return std::ranges::count(results, series) > 0;
+  };
+  if (results.empty()) return false;
   for (fs::path up = file.parent_path(); up.has_relative_path(); up = up.parent_path()) {
-    if (has(series_of(up) + '/')) return series_of(up) + '/';
+    if (has(series_of(up, true))) return true;
   }
-  if (has(wildcard_for(file))) return wildcard_for(file);
-  return has(series_of(file)) ? series_of(file) : "";
+  // A study of stored format 12 may have a wildcard.
+  return has(series_of(file)) || has(file.parent_path() / ('*' + file.extension().native()));
 }
 
-void CodeRecord::learn_output(const fs::path& file, const fs::path& package) {
-  fs::path folder = package;
-  for (const fs::path& name : file.parent_path().lexically_relative(package)) {
-    if (name == ".") break;
-    const std::string start = (folder /= name) / "";
-    const auto next = std::ranges::lower_bound(files, start, {}, &File::path);
-    // A folder with an __init__.py is code, though the record may have none of its modules.
-    if ((next == files.end() || !next->path.starts_with(start)) &&
-        !is_there(folder / "__init__.py"))
-      return outputs.push_back(series_of(folder) + '/');
-  }
-  outputs.push_back(has_data_like(file) ? series_of(file) : wildcard_for(file));
+std::string series_of(const fs::path& path, bool is_folder) {
+  std::string name = path.filename();
+  std::erase_if(name, [](unsigned char letter) { return std::isdigit(letter); });
+  return (path.parent_path() / name).native() + (is_folder ? "/" : "");
 }
 
-void CodeRecord::learn_series(const fs::path& file) { outputs.push_back(series_of(file)); }
-
-bool is_numbered(const fs::path& file) {
-  return file.stem().native().find_first_of("0123456789") != std::string::npos;
+std::vector<std::pair<std::string, std::string>> numbers_in(const fs::path& file,
+                                                            const fs::path& package) {
+  static const std::regex kNumber("0*(\\d+)");
+  std::vector<std::pair<std::string, std::string>> numbers;
+  fs::path path = package;
+  for (const fs::path& name : file.lexically_relative(package)) {
+    const bool is_folder = (path /= name) != file;
+    const std::string stem = is_folder ? name : name.stem();
+    for (std::sregex_iterator next(stem.begin(), stem.end(), kNumber), end; next != end; ++next)
+      numbers.emplace_back(next->str(1), series_of(path, is_folder));
+  }
+  return numbers;
 }
 
 bool is_never_data(const fs::path& path) {
@@ -305,9 +253,8 @@ void check_code_was_recorded(const fs::path& study_dir, const fs::path& work_dir
   const std::optional<CodeRecord> record = CodeRecord::read(study_dir);
   if (!record) return;
   std::optional<fs::path> changed = changed_module(*record, study_dir, work_dir, claim, modules);
-  if (!changed && is_first_rank) changed = added_data(*record, work_dir);
-  if (!changed && is_first_rank && uncopied_inputs_of(work_dir, claim).is_among_the_first)
-    changed = appeared_meanwhile(*record, study_dir, work_dir, modules);
+  if (!changed && is_first_rank && beginning_of(work_dir))
+    changed = DataCheck(*record, study_dir, work_dir, claim).changed_or_added(modules);
   if (changed) throw UserError(note_changed_code(work_dir, *changed));
 }
 

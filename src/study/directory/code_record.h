@@ -1,6 +1,6 @@
-// What a study knows of the user's packages that its runs use where they lie. The launchers keep
-// the record, and a solver checks itself against it before its run can count. Only the times of
-// files are compared, and never a machine's clock. See journal/packages-in-place.md.
+// What a solver needs of the model's record, to check the files that it uses where they lie before
+// its run can count. The ledger has the record, and each launcher writes this from that. Only the
+// times of files are compared, and never a machine's clock. See journal/packages-in-place.md.
 // Calls throw FileError.
 #pragma once
 
@@ -16,48 +16,41 @@ namespace quorra::study {
 struct CodeRecord {
   struct File {
     std::string path;
-    uint64_t digest = 0;
-    std::string package;  // whose data it is; empty for a module that a solver has reported
-    QUORRA_FIELDS(path, digest, package)
+    int64_t changed_ns = 0;  // when the launcher last compared it; zero unless it is surely data
+    QUORRA_FIELDS(path, changed_ns)
     bool operator==(const File&) const = default;
+  };
+  struct Folder {
+    std::string path;
+    bool is_whole = true;    // or else only the files beside a lone module
+    bool is_unsure = false;  // a new file there matters only once it has been read
+    QUORRA_FIELDS(path, is_whole, is_unsure)
+    bool operator==(const Folder&) const = default;
   };
 
   int64_t since_ns = 0;     // when it was begun, or the user last gave --same-model
-  bool is_learning = true;  // the first job has yet to end, so a new file is probably a run's
+  bool is_new = true;       // no counted run's job has ended yet
   std::vector<File> files;  // in the order of their paths
-  std::vector<std::string> packages;  // whose data has been recorded; and see is_unsure()
-  std::vector<std::string> outputs;   // the kinds of file that the runs make there
-  QUORRA_FIELDS(since_ns, is_learning, files, packages, outputs)
+  std::vector<Folder> packages;
+  std::vector<std::string> passed_over;  // in those, as being no input; in order
+  std::vector<std::string> results;      // each is a series_of() the runs' files there
+  std::vector<std::string> unwritten;    // scripts spell these paths, and no run may write there
+  QUORRA_FIELDS(since_ns, is_new, files, packages, passed_over, results, unwritten)
   bool operator==(const CodeRecord&) const = default;
 
   // Nothing if there is none, or it is damaged.
   static std::optional<CodeRecord> read(const std::filesystem::path& study_dir);
-  // Writes one that begins now, and keeps only the outputs of any earlier one.
-  static CodeRecord begin(const std::filesystem::path& study_dir);
   void write(const std::filesystem::path& study_dir) const;
 
-  // Of a folder beside a lone module, which may compute its name. A change there is one of the
-  // model only if the file is then read.
-  bool is_unsure(const std::filesystem::path& package) const;
-  void note_as_unsure(const std::filesystem::path& package) { packages.push_back(package / "."); }
-
   const File* find(const std::string& path) const;
-  void add(File file);
-  // Whether recorded data in the same folder has the same suffix, so a wildcard would take both.
-  bool has_data_like(const std::filesystem::path& file) const;
-  // Whether it has recorded data, no module and no kind of output. Then any new file may be read.
-  bool holds_only_data(const std::filesystem::path& folder) const;
-  // One of `outputs`; or empty, if it is no output.
-  std::string kind_of_output(const std::filesystem::path& file) const;
-  bool is_output(const std::filesystem::path& file) const { return !kind_of_output(file).empty(); }
-  // From now on files like it are outputs: those in the first folder on its way that has no
-  // recorded file; or else those with its suffix, if no data has that; or else its series.
-  void learn_output(const std::filesystem::path& file, const std::filesystem::path& package);
-  // As result-7.csv makes result-8.csv an output.
-  void learn_series(const std::filesystem::path& file);
+  bool is_result(const std::filesystem::path& file) const;
 };
 
-bool is_numbered(const std::filesystem::path& file);
+// The path without the digits of its last name. A folder's has a slash after it.
+std::string series_of(const std::filesystem::path& path, bool is_folder = false);
+// The numbers in the path of a file below `package`, each with the series that has it.
+std::vector<std::pair<std::string, std::string>> numbers_in(const std::filesystem::path& file,
+                                                            const std::filesystem::path& package);
 // By its last name: a hidden file, a cache, a log or a README. A folder may be such too.
 bool is_never_data(const std::filesystem::path& path);
 

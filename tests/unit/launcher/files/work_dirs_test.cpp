@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "launcher/files/first_versions.h"
 #include "launcher/side_by_side.h"
 #include "platform/os/files.h"
 #include "platform/os/process.h"
@@ -218,14 +217,12 @@ TEST_F(WorkDirsTest, WhatWasNeverPreparedIsNotDiscarded) {
 }
 
 TEST_F(WorkDirsTest, ALogWithRoomForOnlyAPartOfALineGivesTheTrueReason) {
-  FirstVersions versions(folder_ / "study");
+  Logs logs;
+  make_folder(folder_ / "lists");
   const FileSizeLimit limit(4);
   errno = 0;
-  EXPECT_THAT(
-      [&] {
-        versions.changed_among({{"terrain.tif", 1}});
-      },
-      ::testing::Throws<FileError>(::testing::Property(&FileError::code, EFBIG)));
+  EXPECT_THAT([&] { logs.append(folder_ / "lists", "1 terrain.tif"); },
+              ::testing::Throws<FileError>(::testing::Property(&FileError::code, EFBIG)));
 }
 
 TEST_F(WorkDirsTest, ALaterJobIsNotLeftADeadEndOfTheLastOnes) {
