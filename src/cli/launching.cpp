@@ -17,6 +17,7 @@
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/ending.h"
 #include "platform/os/files.h"
+#include "study/directory/entries.h"
 
 namespace quorra::cli {
 namespace {
@@ -89,7 +90,7 @@ void stay_on_record(cluster::Roster& roster, HeldLease& lease,
 // Keeps a launcher running until it says that the study has ended. Nothing if interrupted.
 std::optional<launcher::Ending> launch_all(const Launching& launching,
                                            cluster::Restarter& restarter) {
-  const auto& [roster, supervisors, host_config, lease] = launching;
+  const auto& [roster, supervisors, host_config, lease, judge] = launching;
   const study::StudyDirectory& directory = roster.directory();
   const cluster::NodeSpec launcher{cluster::kLauncherName, cluster::Role::kLauncher, host_config};
   launcher::clear_ending(directory.path());
@@ -121,10 +122,27 @@ std::optional<launcher::Ending> launch_all(const Launching& launching,
   return std::nullopt;
 }
 
+// One that was paused between confirming its lease and renaming its draft would put older results
+// in the place of ours. It cannot without that draft.
+void forestall_predecessors(const study::StudyDirectory& directory) {
+  const auto name_of = [&](study::Entry entry) { return (directory.path() / entry).filename(); };
+  std::vector<std::filesystem::path> drafts = list_folder(directory.path());
+  std::erase_if(drafts, [&](const std::filesystem::path& file) {
+    return !(file.extension() == ".partial" &&
+             file.stem().stem() == name_of(study::Entry::kMaps)) &&
+           !(WriteGuard::is_draft(file) &&
+             file.stem().stem() == '.' + name_of(study::Entry::kReport).native());
+  });
+  if (drafts.empty()) return;
+  WriteGuard::check();  // or they may be a successor's
+  std::ranges::for_each(drafts, remove_file);
+}
+
 // Returns whether the maps keep the stated error, if there is one.
 bool show_results(const study::StudyDirectory& directory, HeldLease& lease) {
   const std::filesystem::path maps = api::maps_file(directory);
   const WriteGuard guard([&] { lease.confirm(); });
+  if (lease.follows_another()) forestall_predecessors(directory);
   const Results results = write_results(directory, {.file = maps}, /*at_end=*/true);
   fmt::print("\n{}\nThe maps are in {}\n", results.report, maps.string());
   return results.maps.verdict.outside == 0;
@@ -145,6 +163,7 @@ int launch_and_report(const Launching& launching, cluster::Restarter& restarter)
   do {
     ending = launch_all(launching, restarter);
     if (!ending) return say_interrupted();
+    launching.judge(*ending);
     if (ending->outcome == kOutOfTime) {
       fmt::print("{}\n", ending->message);
       say_interrupted();

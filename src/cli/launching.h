@@ -3,6 +3,7 @@
 
 #include "cli/operate/supervisors.h"
 #include "cli/start/held_lease.h"
+#include "launcher/ending.h"
 
 namespace quorra::cli {
 
@@ -11,6 +12,8 @@ struct Launching {
   Supervisors& supervisors;  // which refresh that roster
   const cluster::HostConfig& host_config;
   HeldLease& lease;
+  // Before anything is written about an ending. It may throw, to leave the study to another host.
+  std::function<void(const launcher::Ending&)> judge = [](const launcher::Ending&) {};
 };
 
 // Keeps a launcher running until the study ends, writes the maps, and returns the exit code. Throws

@@ -19,13 +19,21 @@ cluster::Commission commission_of(const StartOptions& options, StartedStudy& sta
   return commission;
 }
 
-int launch_under_lease(const StartOptions& options, StartedStudy& started) try {
+// Nothing if the command is to begin again.
+std::optional<int> launch_under_lease(const StartOptions& options, StartedStudy& started) try {
   HeldLease lease(started.directory(), started.host_config(), commission_of(options, started));
   return launch_to_the_end({started.roster(), started.supervisors(), started.host_config(), lease});
 } catch (const api::Superseded&) {
   const cluster::LeaseHolder holder = cluster::lease_holder(started.roster());
   const bool is_known = holder.process != ProcessId::own().text();
   started.give_way_to(is_known && !holder.stands_in ? holder.host : "");
+  // If this command ended, so would its batch job, with the stand-in and the servers.
+  if (options.host_options.are_an_allocation && (!is_known || holder.stands_in) &&
+      !cluster::catch_stop_signals()) {
+    fmt::print(stderr,
+               "This host was not heard from for a while, and now takes the launching back.\n");
+    return std::nullopt;
+  }
   throw UserError(fmt::format(
       "{} has taken over the launching, so this command has stopped.\n  Every acknowledged run is "
       "kept. Watch the study with `quorra status`, stop it with `quorra down`{}.",
@@ -43,7 +51,7 @@ void leave_if_shutting_down(StartedStudy& started) {
   started.give_way_to("");
 }
 
-int run(const StartOptions& options, bool retry_failed) {
+std::optional<int> run_once(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kRun);
   fmt::print(stderr, "{}", study::warnings_about(started.study(), started.directory().layout()));
@@ -53,12 +61,19 @@ int run(const StartOptions& options, bool retry_failed) {
     launcher::retry_failed_runs(api);
   }
   try {
-    const int code = launch_under_lease(options, started);
+    const std::optional<int> code = launch_under_lease(options, started);
     if (code == Command::kInterrupted) leave_if_shutting_down(started);
     return code;
   } catch (const UserError&) {  // as when it was writing the maps
     leave_if_shutting_down(started);
     throw;
+  }
+}
+
+int run(StartOptions options, bool retry_failed) {
+  while (true) {
+    if (const auto code = run_once(options, std::exchange(retry_failed, false))) return *code;
+    options.host_options.is_same_model = false;  // it was said of the files as they were then
   }
 }
 

@@ -12,7 +12,9 @@
 #include "cli/launching.h"
 #include "cli/operate/stopping.h"
 #include "cli/report/table.h"
+#include "launcher/counted_jobs.h"
 #include "launcher/files/model_files.h"
+#include "launcher/retry.h"
 #include "platform/os/files.h"
 #include "study/directory/names.h"
 
@@ -51,6 +53,34 @@ void check_can_launch(const study::StudyDirectory& directory) {
   if (!objection.empty()) throw UserError(objection);
 }
 
+struct Tally {
+  uint32_t counted = 0;
+  std::set<RunId> failed;
+};
+
+Tally tally_of(api::ApiClient& api) {
+  const std::vector<RunId> failed = launcher::failed_runs(api);
+  return {api.get("/v1/model").at("runs"), {failed.begin(), failed.end()}};
+}
+
+// If this host's time is up, or no run has counted here, the fault may be this host's alone. Only
+// the last one in the line ends the study for that.
+void leave_if_unfit(cluster::Roster& roster, api::ApiClient& api, const Tally& before,
+                    const launcher::Ending& ending) {
+  using enum launcher::Ending::Outcome;
+  roster.refresh();
+  if (ending.outcome == kComplete || cluster::line_of_stand_ins(roster).empty()) return;
+  if (ending.outcome == kOutOfTime) throw UserError(ending.message);
+  const Tally now = tally_of(api);
+  std::vector<RunId> failed_here;
+  std::ranges::set_difference(now.failed, before.failed, std::back_inserter(failed_here));
+  // One run may well fail anywhere.
+  if (now.counted > before.counted || (ending.outcome == kSomeFailed && failed_here.size() < 2))
+    return;
+  if (!failed_here.empty()) launcher::retry_failed_runs(api, failed_here);
+  throw UserError("no run counted on it: " + ending.message);
+}
+
 // This one first. Hosts that `quorra run` started share its directory, and its remote shell.
 std::vector<cluster::HostConfig> hosts_to_keep(const cluster::Roster& roster,
                                                const cluster::Commission& commission,
@@ -73,6 +103,7 @@ int go_on(cluster::Roster& roster, const cluster::Commission& commission,
   const Mode until_the_end{Mode::Kind::kRun};
   int code = Command::kRefused;
   {
+    const std::string last_host = cluster::lease_holder(roster).host;
     HeldLease lease(directory, here, commission);
     spdlog::warn("{} has taken over the launching", here.host);
     try {
@@ -83,13 +114,20 @@ int go_on(cluster::Roster& roster, const cluster::Commission& commission,
                               commission.remote_shell);
       roster.set_runner(here.host, ProcessId::own());
       roster.set_kept_hosts(ProcessId::own(), supervisors.hosts());
-      code = launch_to_the_end({roster, supervisors, here, lease});
+      api::ApiClient api(api::api_access(directory));
+      const Tally before = tally_of(api);
+      if (before.counted > 0 && !roster.is_shared_with(last_host))
+        launcher::BadEndings(directory.path()).add_lost_host(last_host, before.counted);
+      code = launch_to_the_end({roster, supervisors, here, lease, [&](const auto& ending) {
+                                  leave_if_unfit(roster, api, before, ending);
+                                }});
     } catch (const std::runtime_error&) {
       lease.leave_to_another();
       throw;
     }
   }
-  stop_launching(directory, roster);
+  roster.refresh();
+  if (!stop_requested || !cluster::may_be_stood_in_for(roster)) stop_launching(directory, roster);
   roster.refresh();
   if (!stop_requested && roster.mode() == until_the_end)
     bring_down(directory, Jobs::kEnded, until_the_end);

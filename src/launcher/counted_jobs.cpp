@@ -21,6 +21,7 @@ constexpr auto kTimeForDaemons = 10s;
 constexpr double kIdleShare = 0.01;  // of a core, as by polling
 constexpr double kMonitorShare = 0.1;
 constexpr char kCut = 'c', kWhole = 'w';
+constexpr char kLostHost[] = "lost-host";
 
 std::string name_of(JobId id) { return fmt::format("{}-{}", id.run, id.attempt); }
 
@@ -98,6 +99,17 @@ void BadEndings::add(JobId id, const BadEnding& ending) try {
   spdlog::warn("no later launcher will know how run {} ended: {}", id.run, error.what());
 }
 
+void BadEndings::add_lost_host(const std::string& host, uint32_t counted_runs) const try {
+  replace_file(
+      folder() / kLostHost,
+      fmt::format("The first {} of the runs counted, but {} was then lost, with the record of how "
+                  "their jobs ended. Any job that was still going there was killed, so its results "
+                  "may be missing from your folders.",
+                  counted_runs, host));
+} catch (const FileError& error) {
+  spdlog::warn("the report will not say that {} was lost: {}", host, error.what());
+}
+
 bool BadEndings::is_cut(JobId id) const try {
   return find(id).value_or(BadEnding{}).is_cut;
 } catch (const FileError& error) {
@@ -131,6 +143,8 @@ std::vector<std::string> BadEndings::describe(const RunBook& book) const try {
                : "",
         are_many ? fmt::format(" These are runs {}.", fmt::join(ids, ", ")) : ""));
   }
+  if (const auto text = study_dir_.empty() ? std::nullopt : read_file(folder() / kLostHost))
+    paragraphs.push_back(*text);
   return paragraphs;
 } catch (const FileError& error) {
   return {error.what()};

@@ -44,6 +44,8 @@ class BadEndings {
   // Call it before killing a job, since another launcher may be the one to release it. It keeps
   // the first that is said of each job.
   void add(JobId id, const BadEnding& ending);
+  // For a launcher that follows one whose directory, with this record, is on a lost host.
+  void add_lost_host(const std::string& host, uint32_t counted_runs) const;
   // Also if that cannot be told.
   bool is_cut(JobId id) const;
   // Paragraphs for the report, which name each such run that is in the manifest.

@@ -95,6 +95,7 @@ class Shift {
         further_(further),
         stop_(stop),
         stop_is_doubtful_(site.stop_is_doubtful),
+        may_be_succeeded_(site.may_be_succeeded),
         lease_(directory, site, stop),
         servers_(further ? further_launchers_servers(directory, study, stop)
                          : first_launchers_servers(directory, study, lease_, stop)),
@@ -131,6 +132,9 @@ class Shift {
       }
     }
     lease_.check();
+    // If it is the study that stops, end_orphaned_jobs() comes next.
+    has_left_jobs_ = !ending && scheduler_->queues() && may_be_succeeded_();
+    if (has_left_jobs_) return std::nullopt;
     post(true);  // first, or further launchers would take up the runs that we give up
     if (!ending) has_left_jobs_ = !launcher_.stop(stop_is_doubtful_());
     return ending;
@@ -177,7 +181,7 @@ class Shift {
   const study::StudyDirectory& directory_;
   const bool further_;
   const std::atomic<bool>& stop_;
-  const std::function<bool()> stop_is_doubtful_;
+  const std::function<bool()> stop_is_doubtful_, may_be_succeeded_;
   Lease lease_;
   std::unique_ptr<Servers> servers_;
   WorkDirs work_dirs_;

@@ -21,6 +21,8 @@ struct Site {
   uint64_t term = 0;  // of the first launcher's lease; 0 for one that only ends jobs
   // Nothing until this host has heard of a later term; then whether its holder is on this machine.
   std::function<std::optional<bool>()> successor = [] { return std::nullopt; };
+  // Whether another host may go on after a stop, and adopt the jobs that are in a queue.
+  std::function<bool()> may_be_succeeded = [] { return false; };
 };
 
 // The first launcher, of which a study may have only one at a time. Returns when the study has

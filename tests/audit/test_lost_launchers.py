@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import netCDF4
+import pytest
 
 from audit.rig.site import Machine, Site
 from support.cluster import wait_until, within
@@ -24,6 +25,8 @@ SCRIPT = (
     'exec "$@"'
 )
 
+BOOTS = 'sleep 3; exec quorra boot --dir "$1" --host "$2"'  # once the first host has started
+
 # Queues a SIGTERM that names process 1 as its sender, as at a shutdown.
 AS_INIT = """
 import ctypes, platform, struct, sys
@@ -33,14 +36,26 @@ ctypes.CDLL(None).syscall(rt_sigqueueinfo, int(sys.argv[1]), 15, details)
 """
 
 
-def launch(site: Site, machine: Machine, *options: object, wrapper: str = "sh") -> Process:
+def launch(
+    site: Site, machine: Machine, *options: object, wrapper: str = "sh", variable: str = "A="
+) -> Process:
     """Returns once both of its first solvers have begun."""
     command = [wrapper, "-c", SCRIPT.format(site.root), "-", *solver()]
     site.revise(runs={"count": RUNS, "concurrency": 2, "command": command, "max_attempts": 1})
     site.revise(server={"ranks": 3})
     before = len(began(site))
     with open(site.root / "run.log", "a") as log:
-        words = "env", "MODULE=loaded", "quorra", "run", site.file, "--dir", site.dir, *options
+        words = (
+            "env",
+            "MODULE=loaded",
+            variable,
+            "quorra",
+            "run",
+            site.file,
+            "--dir",
+            site.dir,
+            *options,
+        )
         run = machine.start(*words, stdout=log, stderr=log)
     wait_until(lambda: len(began(site)) >= before + 2, "the first solvers")
     return run
@@ -112,6 +127,52 @@ def test_boot_lines_finish_a_study_whose_hosts_have_all_rebooted(site: Site) -> 
     assert machines[0].processes()
     next_launcher(site, machines)
     finish(site, machines, site.dir)
+
+
+def test_and_so_they_do_if_its_maps_were_read_meanwhile(site: Site) -> None:
+    machines = list(site.three_sharing())
+    machines[0].must("down")
+    launch(site, machines[0], *site.over(*machines))
+    for machine in machines:
+        machine.off()
+    for machine in machines:
+        machine.on()
+    machines[0].must("export", site.root / "so-far.nc", timeout=90)
+    for machine in machines:
+        machine.must("boot", "--host", machine.name)
+    next_launcher(site, machines)
+    finish(site, machines, site.dir)
+
+
+def test_a_paused_batch_script_that_wakes_takes_the_launching_back(site: Site) -> None:
+    """If it ended, so would its job, with all the servers."""
+    n01, *others = machines = list(site.add("n01", "n02", "n03"))
+    (site.root / "nodes").write_text("n01 2\nn02 2\nn03 2\n")
+    options = "--allocation", "--host", "n01", *site.over(*machines)[-2:]
+    run = launch(site, n01, *options, variable=f"QUORRA_NODEFILE={site.root}/nodes")
+    frozen = pids_on(n01)
+    send(n01, signal.SIGSTOP, frozen)
+    next_launcher(site, others)
+    (draft := site.dir / "maps.nc.0123abcd.partial").touch()  # as a paused holder leaves it
+    send(n01, signal.SIGCONT, frozen)
+    run.send_signal(signal.SIGCONT)
+    wait_until(lambda: began(site).count("n01 loaded") == 4, "it to launch again")
+    finish(site, machines, site.dir)
+    assert run.wait(60) == 0 and not draft.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no host is left to tell it")
+def test_a_cut_off_command_ends_though_the_stand_in_has_finished_meanwhile(site: Site) -> None:
+    n01, *others = site.three_apart()
+    n01.must("down")
+    for machine in others:
+        machine.start("sh", "-c", BOOTS, "-", site.dir, machine.name)
+    run = launch(site, n01, "--host", "n01")
+    n01.plug("down")
+    stand_in = next_launcher(site, others)
+    finish(site, others, stand_in.disk / "D")
+    n01.plug("up")
+    assert within(10, lambda: run.poll() == 2)
 
 
 def test_a_paused_launcher_that_wakes_starts_nothing_and_stops_nothing(site: Site) -> None:

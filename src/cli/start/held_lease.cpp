@@ -48,6 +48,8 @@ HeldLease::HeldLease(const study::StudyDirectory& directory, const cluster::Host
   const cluster::LeaseHolder last = cluster::lease_holder(roster);
   const std::string& host = host_config.host;
   const bool resumes = last.host == host && !last.stands_in && !stands_in_;
+  const std::optional<ProcessId> predecessor = ProcessId::parse(last.process);
+  follows_another_ = predecessor && !predecessor->has_ended();
   term_ = api::take_lease(api_, {last.term, resumes, stands_in_});
   keeper_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
   cluster::post_lease_holder(roster, {term_, host, ProcessId::own().text(), stands_in_});

@@ -26,6 +26,8 @@ class HeldLease {
   bool is_confirmed_now() const;
   // Whether the user has stopped the command that a stand-in stands in for.
   bool is_called_off(const cluster::Roster& roster) const;
+  // Whether the last holder may still be alive.
+  bool follows_another() const { return follows_another_; }
   // For a stand-in that has failed.
   void leave_to_another() { is_lost_ = true; }
 
@@ -38,6 +40,7 @@ class HeldLease {
   const bool stands_in_;
   api::ApiClient api_;
   uint64_t term_ = 0;
+  bool follows_another_ = false;
   std::atomic<bool> is_lost_ = false;
   std::jthread keeper_;
   std::jthread herald_;

@@ -66,12 +66,14 @@ void give_back(const study::StudyDirectory& directory) try {
 }
 
 // A study that had only lost its power is still wanted, so its hosts must be able to boot.
-void end_reading(const study::StudyDirectory& directory, const cluster::ServerMode& own) {
+void end_reading(const study::StudyDirectory& directory, const cluster::ServerMode& own,
+                 const std::optional<cluster::ServerMode>& cut_short) {
   cluster::Roster roster(directory);
   if (roster.mode().was_up) {
     stop_here(directory, own.host);
     roster.refresh();
-    if (roster.mode().was_up) roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
+    if (roster.mode().was_up)
+      roster.set(cut_short.value_or(cluster::ServerMode{cluster::ServerMode::Kind::kUp}));
   } else {
     bring_down(directory, Jobs::kLeftAlone, own);
   }
@@ -216,8 +218,9 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
     if (before.kind == Kind::kDown) last_stop_ = roster.map().version_of(cluster::Roster::kModeKey);
     if (decision.are_anothers) displaced_mode_ = before;
     found_host_running_ = decision.running.contains(host_config_.host);
+    if (before.kind == Kind::kRun && cluster::may_be_stood_in_for(roster)) cut_short_ = before;
     own_mode_ = {stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,
-                 reading_ && (before.kind == Kind::kUp || before.was_up)};
+                 reading_ && (before.kind == Kind::kUp || before.was_up || cut_short_)};
     roster.set(*own_mode_);
   } else if (!reading_ && (decision.running.empty() || decision.has_unseen_hosts)) {
     roster.set(roster.mode());  // anew, since this host may have missed a stop
@@ -285,7 +288,7 @@ void StartedStudy::stop_own_servers() {
     cluster::gossip_once(*directory_, *roster_, cluster::Tell::kMode);
     if (!found_host_running_) stop_here(*directory_, host_config_.host);
   } else if (reading_) {
-    end_reading(*directory_, *own_mode_);
+    end_reading(*directory_, *own_mode_, cut_short_);
   } else {
     bring_down(*directory_, Jobs::kEnded, own_mode_);
     if (may_have_missed_one && known.mode() == *own_mode_) take_back_start(*directory_, last_stop_);

@@ -66,6 +66,8 @@ class StartedStudy {
   std::optional<cluster::ServerMode> own_mode_;  // with which this command started the servers
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;
+  // That of a `quorra run` whose hosts lost their power, and which a reader puts back.
+  std::optional<cluster::ServerMode> cut_short_;
   std::optional<Edit> edit_;  // unless the study is only read
   uint64_t last_stop_ = 0;    // the version of the stop that this start follows, if any
   bool found_host_running_ = false;

@@ -31,6 +31,12 @@ bool describes_its_place(const Environment::value_type& variable) {
   return std::regex_match(variable.first, kNames);
 }
 
+// Slurm gives it one value for the whole of a job, and another in each step.
+bool describes_a_job(const Environment::value_type& variable) {
+  static const std::regex kNames("SLURM_(?!NODEID|TOPOLOGY_.*|.*_ON_NODE|JOB_GPUS|TASK_PID).*");
+  return std::regex_match(variable.first, kNames);
+}
+
 std::string refusal_key(const std::string& host) {
   return stand_in_name(host) + Roster::kNodeStatusSuffix;
 }
@@ -94,6 +100,12 @@ Environment environment_here(const Commission& commission, Environment own) {
   Environment recorded;
   for (const std::string& line : commission.environment)
     recorded[line.substr(0, line.find('='))] = line.substr(line.find('=') + 1);
+  // In the command's own job, this process is a step, and `mpirun` would find only its one slot.
+  if (own.contains("SLURM_JOB_ID") && recorded.contains("SLURM_JOB_ID") &&
+      own["SLURM_JOB_ID"] == recorded["SLURM_JOB_ID"]) {
+    std::erase_if(own, describes_a_job);
+    std::ranges::copy_if(recorded, std::inserter(own, own.end()), describes_a_job);
+  }
   std::erase_if(recorded, describes_its_place);
   std::erase_if(own, std::not_fn(describes_its_place));
   own.merge(recorded);
