@@ -171,7 +171,7 @@ def test_no_run_counts_with_anothers_input_through_an_absolute_path(
         assert_each_run_sent_its_number(cluster)
         assert Path(pasted, "params").read_text() == "9"
     else:
-        assert "is written while the runs use it" in " ".join((done.stdout + done.stderr).split())
+        assert "If each run is to write its own" in " ".join((done.stdout + done.stderr).split())
         assert cluster.up().status()["committed"] == 0
 
 

@@ -20,6 +20,10 @@ class CodeInPlace {
   Files programs();
   // What these, or the plan's scripts, import through PYTHONPATH or `pip install -e`.
   Files packages(const TreePlan& plan);
+  // The folders in which that has looked.
+  std::vector<std::filesystem::path> search_path() const {
+    return python_folders_.value_or(std::vector<std::filesystem::path>());
+  }
   // Whether one of those modules computes the name of another.
   bool computes_names(const Files& modules);
 

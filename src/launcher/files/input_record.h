@@ -14,16 +14,17 @@ class InputRecord {
  public:
   // The first letter of an entry's name. A space and a path follow it.
   enum class Kind : char {
-    kInput = 'i',    // runs use it where it lies
-    kLarge = 'l',    // likewise, but its digest is of its size, its time and a sample
-    kModule = 'm',   // a solver has reported it
-    kNearby = 'n',   // it lies where runs may look, so a change matters once the file is read
-    kCopy = 'c',     // attempts get a copy, so a change matters once they use that
-    kOwn = 'o',      // a counted run was given it for its number or its row
-    kPlace = 'p',    // a path whose inputs have been recorded. Its number is a Place
-    kSpelt = 's',    // likewise, an absolute path in a script
-    kResults = 'r',  // a series of files that the runs write in a package
-    kFact = 'f',     // one of the names below
+    kInput = 'i',     // runs use it where it lies
+    kLarge = 'l',     // likewise, but its digest is of its size, its time and a sample
+    kModule = 'm',    // a solver has reported it
+    kNearby = 'n',    // it lies where runs may look, so a change matters once the file is read
+    kCopy = 'c',      // attempts get a copy, so a change matters once they use that
+    kOwn = 'o',       // a counted run was given it for its number or its row
+    kPlace = 'p',     // a path whose inputs have been recorded. Its number is a Place
+    kSpelt = 's',     // likewise, an absolute path in a script
+    kSearched = 'y',  // a folder on Python's path
+    kResults = 'r',   // a series of files that the runs write in a package
+    kFact = 'f',      // one of the names below
   };
   enum Place : uint64_t { kUsedInPlace = 1, kCopied, kUnsure };
   static constexpr char kBeginning[] = "/beginning";  // a time of change, in nanoseconds

@@ -158,6 +158,7 @@ ModelFiles::Inputs ModelFiles::look() {
     is_fed |= plan.hints().words.contains("feed");
   }
   uncopied_ = {.hides_modules = is_fed && in_place_->computes_names(packages)};
+  for (const fs::path& folder : in_place_->search_path()) uncopied_.search_path.insert(folder);
   uncopied_.shared = shared_;
   for (const std::string& link : study_.runs.links) {
     if (link.starts_with("{home}/"))

@@ -98,6 +98,24 @@ void PackageGuard::follow_move(const fs::path& top, const Packages& found) {
   }
 }
 
+// Likewise for the modules that solvers have reported, since a run could count before they do
+// again.
+void PackageGuard::follow_modules(const std::set<fs::path>& search_path) {
+  for (const auto& [old, one] : record_.all(Kind::kSearched)) {
+    if (search_path.contains(old)) continue;
+    for (const auto& [module, digest] : std::map(record_.all(Kind::kModule))) {
+      if (!is_within(module, old)) continue;
+      const fs::path name = fs::path(module).lexically_relative(old);
+      const auto now = std::ranges::find_if(
+          search_path, [&](const fs::path& folder) { return is_there(folder / name); });
+      if (now == search_path.end()) continue;
+      record_.replace(Kind::kModule, module, 0);
+      record_.add(Kind::kModule, *now / name, digest);
+    }
+  }
+  for (const fs::path& folder : search_path) record_.add(Kind::kSearched, folder, 1);
+}
+
 PackageGuard::Packages PackageGuard::find_packages(const Found& found) {
   Packages packages;
   for (const auto& [name, path] : found.modules) {
@@ -109,6 +127,12 @@ PackageGuard::Packages PackageGuard::find_packages(const Found& found) {
     top == path ? add_package_of(path, packages) : void(packages[top]);
   }
   for (const auto& [top, package] : packages) follow_move(top, packages);
+  follow_modules(found.search_path);
+  for (const auto& [module, digest] : std::map(record_.all(Kind::kModule))) {
+    Packages own;
+    add_package_of(module, own);
+    for (const auto& [top, package] : own) follow_move(top, packages);
+  }
   check_modules(found, packages);
   std::erase_if(packages, [&](const auto& one) { return is_same_file(one.first, record_.home()); });
   add_neighbours(packages);
@@ -341,9 +365,15 @@ void PackageGuard::check_spelt(const fs::path& path) {
 std::string PackageGuard::if_the_runs_write(const fs::path& file, const Found& found) const {
   const bool is_shared = std::ranges::any_of(
       found.shared, [&](const fs::path& place) { return is_within(file, place); });
+  fs::path place = file;
+  for (const study::CodeRecord::Folder& package : for_solvers_.packages) {
+    // The next run may make another file in the same folder.
+    if (is_within(file, package.path) && is_newer_than_record(file.parent_path()))
+      place = package.path / *file.lexically_relative(package.path).begin();
+  }
   return "A file that has contents when a study begins is an input. If each run is to write its "
          "own, use a relative path. If they are meant to write it together, empty it first" +
-         (is_shared ? "" : ", and " + line_to_share(file));
+         (is_shared ? "" : ", and " + line_to_share(place));
 }
 
 void PackageGuard::compare(Kind kind, const Found& found) {

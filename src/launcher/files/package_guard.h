@@ -26,7 +26,7 @@ class PackageGuard {
   // What the launcher has found by reading the study file and the runs' scripts.
   struct Found {
     std::map<std::string, std::filesystem::path> modules;  // by their paths from a search path
-    std::set<std::filesystem::path> programs;
+    std::set<std::filesystem::path> programs, search_path;
     bool hides_modules = false;  // it computes their names, in a process that will report none
     std::set<std::filesystem::path> shared;  // with {home}/, so runs may add files there
     std::set<std::filesystem::path> spelt;   // by scripts, so no run may write there
@@ -65,6 +65,7 @@ class PackageGuard {
   int64_t since_ns() const;
   bool is_recorded_data(const std::filesystem::path& file) const;
   void follow_move(const std::filesystem::path& top, const Packages& found);
+  void follow_modules(const std::set<std::filesystem::path>& search_path);
   Packages find_packages(const Found& found);
   void add_neighbours(Packages& packages);
   void add_package_of(const std::filesystem::path& module, Packages& packages);
