@@ -36,7 +36,7 @@ def test_an_unfit_stand_in_leaves_the_study_to_the_next(
 ) -> None:
     runs = {"count": 5, "concurrency": 1, "overlap": False, "max_attempts": 1}
     packed = {"launch": ["env"], "server_cores": 0, "duration": "10min"}
-    study = {"runs": runs | {"scheduler": "packed", "packed": packed}, **ONE_RANK}
+    study = {"runs": runs | {"scheduler": "packed", "packed": packed}, "server": ONE_RANK["server"]}
     first, unfit, fit = hosts = [make_cluster(study) for _ in range(3)]
     (first.home / "nodes").write_text("localhost 1\n")
     (first.home / "began").mkdir()
