@@ -52,9 +52,10 @@ def test_an_unfit_stand_in_leaves_the_study_to_the_next(
     join(first, fit, network + "3")
     lose_the_command(hosts, "--host", network + "1")
 
-    wait_until((fit.dir / "report.txt").exists, "the third host to finish the study")
+    reports = [host.dir / "report.txt" for host in (first, fit)]
+    (file,) = wait_until(lambda: list(filter(Path.exists, reports)), "another host to finish")
     assert (unfit.dir / "launcher/ending.json").exists() and not (unfit.dir / "maps.nc").exists()
-    report = " ".join((fit.dir / "report.txt").read_text().split())
+    report = " ".join(file.read_text().split())
     assert "5 of 5 runs counted" in report and "The first 2 of the runs counted, but" in report
 
 

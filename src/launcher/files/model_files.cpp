@@ -187,7 +187,7 @@ ModelFiles::Inputs ModelFiles::look() {
     const bool is_cached =
         std::ranges::any_of(fs::path(name).parent_path(), study::is_never_data) &&
         !api::has_part(recorded_, part_for(name));
-    if (is_cached && is_code(path, 0) && guard_.is_newer_than_record(path)) continue;  // by a run
+    if (is_cached && guard_.is_newer_than_record(path)) continue;  // by a run
     if (!is_cached || is_code(path, 0)) packages_.push_back({path, *state});
     if (copied.contains(fs::canonical(reach(path)))) continue;
     uncopied_.modules.emplace(name, path);
