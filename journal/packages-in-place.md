@@ -1,5 +1,7 @@
 # Packages that runs use in place
 
+The record that this page describes has since moved to the ledger, and no longer learns what runs write: see [one record of the model](one-record-of-the-model.md).
+
 ## The problem
 
 Runs have no copies of a package that they import through `PYTHONPATH` or `pip install -e`, so no dead end shows which of its files they use. The model had only the files that the code spelt. [Computed names, added files, and packages that only the job finds](bugs/a-computed-name-in-a-package-mixes-two-models.md) mixed two models.
