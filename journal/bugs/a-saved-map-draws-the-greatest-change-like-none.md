@@ -16,6 +16,6 @@
 
 **What failed.** The first version said that withdrawn runs were still in a kept field's map. A flat file's description said whether the file had the runs' values, and not whether the study kept them.
 
-**Cost.** A page of one chosen map has up to four more, unless it is a plain percentile or level.
+**Cost.** A page of one chosen map has up to four more, unless it is a plain percentile or level. The live page's modules add about 46 kB to every page. A page of one map of a change, on 9,600 cells, grew from 155 kB to 205 kB.
 
 **Test.** `tests/system/test_page_saved.py`, which opens twelve maps live, from an archive and saved, and compares the readouts, colours, keys, captions and warnings.
