@@ -18,7 +18,9 @@ Plain sampling is tried at 30 years. Strata are tried with 10 at 30 years, and w
 | The runs just below the level fail | 97 → 97 | 60 → 97 | 98 | 100 |
 
 Where runs fail, nearly all the levels' intervals have no upper end, so those rows test the lower end, and that no limit is given too soon.
-A scenario's interval is that of its own runs, since the others get no weight. It was not measured apart. `tests/system/test_coverage.py` measures percentiles and levels through real servers, and checks that a failure widens its own scenario's intervals.
+The 93s and 94s are chance: with 6,000 trials of two of the laws, plain sampling gave 95.2% to 97.8% in the first four rows.
+
+Scenarios were measured through real servers, in `tests/system/test_coverage.py`, with 3,000 cells as the trials. With 120 events in 6 strata, and two scenarios of which one lacks 4 runs, the levels at 10 and 100 years were held in 100% of the cells, and all had an upper limit.
 
 ## What was wrong
 

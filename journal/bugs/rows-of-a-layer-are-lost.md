@@ -13,6 +13,8 @@
 
 Files of 12 raster and 9 vector formats were cut short by 3 bytes, by 40 and by half, and given to GDAL 3.6. That found the GeoPackage, and ERDAS's warning.
 
+**Cost.** A table of 100,000 points took 2.1 to 2.5 s of CPU time, for 1.6 to 1.9. As many polygons took 3.3 to 3.4 s, for 2.1. Both need about 55 MB more. Each was timed twice, on a busy machine.
+
 **Not covered.** A text file that is cut within its last number, or between two features, looks whole.
 
 **Test.** `tests/system/test_gis_inputs.py`.

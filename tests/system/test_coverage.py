@@ -102,3 +102,32 @@ def test_failures_widen_their_own_scenarios_intervals_whenever_they_come(
         )
     verdict = saved(cluster).tolerance_verdict
     assert "in sound meets" in verdict and "in frail does not meet" in verdict
+
+
+def test_each_scenarios_stratified_levels_hold_although_one_lacks_runs(
+    make_cluster: MakeCluster,
+) -> None:
+    """A cell's depth is minus the logarithm of its event's chance, and 1 more without a levee."""
+    edges, band = np.append(np.geomspace(1, 0.003, 6), 0), np.arange(RUNS) % 6
+    chances = np.random.default_rng(8).uniform(edges[band + 1], edges[band], (CELLS, RUNS)).T
+    study = ONE_RANK | {
+        "cells": CELLS,
+        "steps": 1,
+        "return_periods": [10, 100],
+        "scenarios": {"levee": {"rise": 0}, "none": {"rise": 1}},
+        "design": {"table": "events.csv"},
+        "weights": {"columns": ["rate"], "strata": "band"},
+        "fields": {"depth": {"sampling_error": True, "keep_values": True}},
+        "runs": {"count": 2 * RUNS},
+    }
+    cluster = make_cluster(study)
+    table = {"band": band, "rate": -np.diff(edges)[band] / (RUNS / 6)}
+    (cluster.home / "events.csv").write_text(csv(table))
+    depths = (-np.log(chances)[:, None] + [[0], [1]]).reshape(-1, CELLS)
+    send_runs(cluster.up(), depths, [run for run in range(2 * RUNS) if run % 72 != 7], at_once=12)
+    maps = quorra.open(cluster.dir).squeeze("step").sel(scenario=["levee", "none"])
+    lower, upper = (maps[f"depth_level_confidence_{end}"].values for end in ENDS)
+    truth = (np.log([10, 100]) + [[0], [1]])[..., None]
+    held = ((lower <= truth) & (truth <= upper)).mean(axis=-1)
+    print(held.round(3), np.isfinite(upper).mean(axis=-1).round(3))
+    assert (held >= LEAST).all() and np.isfinite(upper).mean() > 0.5

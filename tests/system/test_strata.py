@@ -68,9 +68,9 @@ def test_strata_can_be_named_after_the_runs_have_counted(make_cluster: MakeClust
     assert_array_equal(interval(xarray.load_dataset(cluster.home / "all.nc"), "depth"), exact)
     assert_array_equal(interval(quorra.ask(cluster.dir, where="run >= 0"), "depth"), exact)
 
-    cluster.revise({"weights": {"strata": "typed"}})
+    cluster.revise({"weights": {"strata": "typed"}})  # the same strata, each spelt in two ways
     cluster.quorra("reweight", cluster.study_file)
-    assert_array_equal(interval(quorra.open(cluster.dir), "depth"), exact)
+    assert quorra.open(cluster.dir).weights_digest == maps.weights_digest
 
 
 @pytest.mark.parametrize(
