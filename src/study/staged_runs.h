@@ -12,6 +12,10 @@ constexpr uint32_t kFewestRunsStaged = 10, kMostRunsStaged = 24;
 // More than that ask to be staged, so that a slot is filled as soon as it is free.
 constexpr uint32_t kRunsDue = 32;
 
+// Staging counts a binned field's part as so much larger than its codes, up to their worst case.
+// Otherwise there would be no limit to how many dry runs are staged.
+constexpr uint64_t kBookkeepingOfPart = 128;
+
 // What a batch saves is passes over the state, so a larger state earns more staging. Small runs
 // finish in large batches, and their staging costs little (journal/rank-memory.md). But
 // `coded_share` of a run is only copied to its record, and a batch of that saves just some syncs.

@@ -1,15 +1,13 @@
 #include "protocol/wire/run_sizes.h"
 
 #include "protocol/wire/parts.h"
+#include "study/staged_runs.h"
 
 namespace quorra::protocol {
 
 RunSizes::RunSizes(const study::Layout& layout) {
-  // A rank's plan of its memory allows for this only in runs of the largest size. A smaller run
-  // must pay for it, or there would be no limit to how many dry ones are staged.
-  constexpr uint64_t kBookkeepingOfPart = 128;
   for (const study::Field& field : layout.fields)
-    bookkeeping_ += field.error ? kBookkeepingOfPart * field.steps : 0;
+    bookkeeping_ += field.error ? study::kBookkeepingOfPart * field.steps : 0;
   const PartFormats formats(layout);
   for (ShardId shard = 0; shard < layout.shards(); ++shard) {
     const study::ShardRange one{shard, shard + 1};

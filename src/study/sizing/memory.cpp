@@ -28,6 +28,7 @@ constexpr double kNotesShare = 0.15;
 constexpr double kWorstDraftGrowth = 2.75;
 constexpr double kRunsStagedForSpeed = 8;  // more gain it only a tenth (journal/packed-tiles.md)
 
+constexpr double kStagingForUnevenRuns = 128e6;
 constexpr double kLeastRecordBytes = 32e6;
 constexpr double kMostRunsInEpoch = 128;
 // A value, its code and its share of a header; as much again for moments.
@@ -173,6 +174,8 @@ void MemoryPlan::add(Load& load, ShardRange shards) const {
     }
     load.bookkeeping += double(shards.end - shards.first) * each.bundles * kPlaceOfBundle;
     load.slot += with_cells * field.steps * kBookkeepingOfStagedSlab;
+    load.counted_with_codes +=
+        std::min(with_cells * field.steps * kBookkeepingOfPart, cells * each.beyond_sent);
     run += cells * each.sent;
     if (field.keep_values) load.kept += cells * each.sent;
     load.logged_as_sent += cells * each.logged_as_sent;
@@ -250,8 +253,11 @@ uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
 double MemoryPlan::buffered_staging(uint32_t primaries) const {
   if (study_.server.staging_memory) return double(study_.server.staging_memory);
   const Load load = largest(primaries);
-  return double(staging_that_pays(uint64_t(std::ceil(slot(primaries))), uint64_t(load.state),
-                                  load.logged_as_sent / std::max(load.run, 1.0)));
+  const auto pays =
+      double(staging_that_pays(uint64_t(std::ceil(slot(primaries))), uint64_t(load.state),
+                               load.logged_as_sent / std::max(load.run, 1.0)));
+  // Runs may be far larger on this rank than on average, and one of the worst has room anyway.
+  return std::max(pays, std::min(load.beyond_sent, kStagingForUnevenRuns));
 }
 
 // As primary and as backup.
@@ -415,7 +421,7 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
     if (in_memory) load = less;
   }
   // Staging is counted in values, and arriving shards have none staged yet.
-  const double values_share = own == 0 ? 1 : load.run / load.slot;
+  const double values_share = own == 0 ? 1 : (load.run + load.counted_with_codes) / load.slot;
   if (in_memory) {
     load = with_states_of(*in_memory + being_rebuilt(threads), load);
   } else {

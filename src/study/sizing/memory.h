@@ -79,6 +79,7 @@ class MemoryPlan {
     double logged_as_sent = 0;  // likewise
     double on_disk = 0;
     double slot = 0;
+    double counted_with_codes = 0;  // the bookkeeping in that which staging counts itself
   };
 
   void add(Load& load, ShardRange shards) const;

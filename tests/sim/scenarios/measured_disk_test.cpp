@@ -65,28 +65,28 @@ uint64_t bytes_written(SimulatedStudy& study) {
   return bytes;
 }
 
-// Its largest checkpoint takes about 0.3 MB, and with the usual logs it would need four times that.
+// The disks have room for two checkpoints and a short log, but not for a log of the usual length.
 TEST(MeasuredDisk, ABusyShardIsCountedWhileThereIsRoomTo) {
   Shape shape = river_study(1);
-  shape.ranks = 2;
+  shape.ranks = 2, shape.handoff_bytes = 0;
   SimulatedStudy study(shape);
-  for (RankMachine& rank : study.ranks) rank.disk().capacity = 950'000;
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = 700'000;
   study.complete_runs(0, shape.runs);
   EXPECT_THAT(study.query().manifest, testing::SizeIs(shape.runs));
 }
 
-TEST(MeasuredDisk, AStudyThatWaitsForRoomDoesNotCopyItsBusyShardOverAndOver) {
+TEST(MeasuredDisk, AStudyThatWaitsForRoomBeginsNoCopyOfItsBusyShardThatCannotFit) {
   SimulatedStudy study(river_study(1));
   study.complete_runs(0, 100);
+  study.world.run_for(30s);
+  const uint64_t before = bytes_written(study);
   uint64_t fullest = 0;
   for (RankMachine& rank : study.ranks) fullest = std::max(fullest, rank.disk().used_bytes());
-  // The rank that lacks the river has room for half of it.
+  // The rank that lacks the river has room for most of it.
   for (RankMachine& rank : study.ranks)
-    rank.disk().capacity = std::max(rank.disk().used_bytes(), fullest / 2);
+    rank.disk().capacity = std::max(rank.disk().used_bytes() + 15'000, fullest * 4 / 5);
   study.world.run_for(6s);
   Solver& solver = study.launch(100);
-  study.world.run_for(20s);
-  const uint64_t before = bytes_written(study);
   study.world.run_for(60s);
   EXPECT_LT(bytes_written(study) - before, fullest / 4);
 
@@ -114,10 +114,12 @@ TEST(MeasuredDisk, SmallRunsAreHandedOffAfterOneThatWasTooLarge) {
   SimulatedStudy study(shape);
   study.complete_runs(1, 3);
   for (const RunId run : {5, 6}) {
+    study.world.run_for(5min);  // until it has its shards back
     study.ranks[1].node().pause();
     Solver& solver = study.launch(run);
     study.world.run_for(3s);
     EXPECT_EQ(solver.counted(), run == 6);
+    EXPECT_EQ(study.keepers().empty(), run == 5);
     study.ranks[1].node().resume();
     study.finish(solver);
     study.await_rest();

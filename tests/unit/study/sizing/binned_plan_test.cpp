@@ -68,6 +68,15 @@ TEST(BinnedPlan, AnHeirWithTheLeastMemoryTakesAllItsShardsAndHoldsBackOnlyLargeR
   }
 }
 
+TEST(BinnedPlan, AStudyThatIsNearlyAllDryStillHasMegabytesOfStaging) {
+  Study study = binned_study(4'000'000);
+  study.fields[0].wet_share = 1e-4;
+  const Layout layout = study.fresh_layout();
+  MemoryDemand demand;
+  while (demand.primaries.size() < 16) demand.primaries.push_back(demand.primaries.size());
+  EXPECT_GT(MemoryPlan(study, layout, 4000).divide(16e9, 1, demand).buffered_staging, 15e6);
+}
+
 TEST(BinnedPlan, TheMemoryAllowsForTheSummariesOfAFineError) {
   Study study = binned_study(49'152);
   study.runs.count = 200'000;
