@@ -161,6 +161,13 @@ def test_a_feature_is_the_union_of_its_parts(cluster: Cluster, shape: str, right
     assert total(cluster, at=save_layer("parts.gpkg", [shape])) == pytest.approx(right)
 
 
+def test_lines_that_overlap_and_cross_keep_their_directions(cluster: Cluster) -> None:
+    lines = "MULTILINESTRING ((21 1, 1 1), (31 1, 11 1), (6 0, 6 9), (16 4, 16 0))"
+    layer = save_layer("lines.gpkg", [lines])
+    flows = [total(cluster, f"normal_{axis} * (flume >= 0)", at=layer) for axis in "xy"]
+    assert_allclose(flows, [9 - 4, 30])
+
+
 @pytest.mark.parametrize(
     "columns, right",
     [

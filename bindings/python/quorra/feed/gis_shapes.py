@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 from typing import Any, Iterator
 
 
@@ -37,15 +36,8 @@ def _united(parts: list[Any], dimensions: int) -> Any:
     if dimensions == 0:
         return _collected(ogr.wkbMultiPoint, {part.GetPoint_2D(): part for part in parts}.values())
     whole = _collected(ogr.wkbMultiLineString, parts)
-    if whole.IsSimple():
-        return whole
-    # A stretch that two lines share keeps the direction of the first.
-    return functools.reduce(
-        lambda some, line: _collected(
-            ogr.wkbMultiLineString, [*_parts(some), *_parts(line.Difference(some))]
-        ),
-        parts,
-    )
+    # Each stretch keeps its direction, on which a section's normals depend.
+    return whole if whole.IsSimple() else whole.Union(parts[0])
 
 
 def plain_shape(shape: Any) -> tuple[Any, bool]:
