@@ -21,3 +21,5 @@ In a study with weights, each row of the table, and each missing run of a source
 **Tests.** `tests/system/test_import_matching.py`, `test_import_agreement.py` and `test_import_by_seed.py`.
 
 **Speed.** With all of this release's checks, on four cores of a busy machine, alternately with 0.6.0: 500 small runs took 9.5, 9.1 and 10.4 s, against 9.1, 8.5 and 11.2 s. Sixty runs of 13 MB took 7.2, 7.0 and 6.8 s, against 6.6, 6.1 and 7.1 s.
+
+**Seeds.** Of 420 seeds played on the way, three found a rate that stayed in `missing_rate` after a doubtful file was renamed. Both causes are mended. None found a run that counted twice or was lost.

@@ -127,6 +127,12 @@ def test_a_doubtful_file_that_is_renamed_takes_the_run_that_held_its_rate() -> N
         assert [*matching.runs] == runs
 
 
+def test_an_empty_file_with_its_own_inputs_is_a_failed_run(entries: list[Entry]) -> None:
+    write("r/a", "")
+    (one := look("r/a", {"q": "2"})).fault = "it is empty."
+    assert outcomes(entries, [one]) == [2]
+
+
 def test_a_record_of_release_0_6_knows_its_files() -> None:
     write("r/a", "A")
     entry = {"run": 0, "first_name": "a", "inputs": {}, "path": "r/a", "name": "a"}

@@ -142,6 +142,8 @@ class Matching:
         moved = [it for it in self._with("name", one.name) if not os.path.lexists(it.path)]
         moved = [it for it in moved if it.path and not self._other_input(it, one)]
         earlier = [it for it in self._with("path", one.path) + moved if it.run not in self.runs]
+        if one.fault:  # with other inputs it is another run, and cannot be an old one's copy
+            earlier = [it for it in earlier if not self._other_input(it, one)]
         twins = [] if one.fault else [*self._twins(one)]
         alike = [it for it, _ in twins if self._is_free(it)]
         alike = [it for it in alike if not (self._as_new and os.path.lexists(it.path))]
