@@ -77,6 +77,7 @@ def tmp_path(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
         yield tmp_path
         if FAILED not in request.node.stash:
             shutil.rmtree(tmp_path, ignore_errors=True)
+            tmp_path.mkdir(exist_ok=True)  # or a later study would begin where this one was lost
 
 
 @pytest.fixture

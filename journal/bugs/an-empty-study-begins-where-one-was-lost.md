@@ -7,8 +7,10 @@ and the study resumes without its later runs. No command warned of either.
 
 **Cause.** Nothing outside the directory recorded that a path had runs, and a failure to write the note of the high-water mark was passed over.
 
-**Fix.** A start notes that the path has a study with runs, and a stop notes whether it had none, some or all. A vacant path with such a note needs `--allow-new`. A note that the home will not take
-goes beside the study file, and a study that can write neither does not start.
+**Fix.** The leader notes that the path has a study with runs, within two seconds of the first, and a stop notes whether it had none, some or all. A vacant path with such a note needs `--allow-new`. A note that the home will not take
+goes beside the study file or the directory, and a study that can write none of them does not start.
+
+**What failed.** At first every start left the note, so a study that was killed before any run had counted was asked about too.
 
 **Options.** Asking after every deletion would break each script that runs a study to its end, deletes it and runs it again, where no answer can be wrong. So that case is not asked.
 A second note for every study would put a folder in every project, and would help only if the home and the study went back without the project.

@@ -643,10 +643,9 @@ def test_a_job_counts_only_in_the_study_that_started_it(make_cluster, launcher, 
             command = [sys.executable, script, str(value)]
             cluster.revise({"runs": {"command": command}})
             if launcher != "own":
-                process = cluster.start_run("--allow-new")
+                process = cluster.start_run()
             else:
-                cluster.up("--allow-new")
-                own = [sys.executable, ROOT / "examples/own-launcher/launcher.py", cluster.dir]
+                own = [sys.executable, ROOT / "examples/own-launcher/launcher.py", cluster.up().dir]
                 process = subprocess.Popen(own + command, env=cluster.environment, text=True)
                 cleanup.callback(process.kill)
             pid = int(read_when_written(cluster.home / f"{value}.pid"))

@@ -94,6 +94,16 @@ def test_a_study_that_has_ended_is_run_again_unasked_but_not_served_empty(
     assert "--allow-new" in study.quorra("up", study.study_file, check=False).stderr
 
 
+def test_a_study_that_was_killed_and_lost_is_asked_about(make_cluster: MakeCluster) -> None:
+    study = make_cluster(STUDY).up()
+    play(study, [0])
+    notes = Path(study.environment["XDG_STATE_HOME"])
+    wait_until(lambda: list(notes.glob("quorra/reached-*")), "the note of its first run")
+    study.kill_everything()
+    shutil.rmtree(study.dir)
+    assert "--allow-new" in study.quorra("run", study.study_file, check=False).stderr
+
+
 def test_a_rollback_is_noticed_without_a_home(make_cluster: MakeCluster) -> None:
     study = without_a_home(make_cluster(STUDY))
     play(study.up(), [0])

@@ -16,6 +16,7 @@
 #include "rank/store/ledger_file.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
+#include "study/directory/whereabouts.h"
 
 namespace quorra::cli {
 namespace {
@@ -199,9 +200,10 @@ void Node::announce_recovery() {
   disturbance_.notify_one();
 }
 
-void Node::announce_voters(std::set<std::string> ranks) {
+void Node::announce_standing(std::set<std::string> voters, bool has_runs) {
   const std::lock_guard lock(mutex_);
-  voters_ = std::move(ranks);
+  voters_ = std::move(voters);
+  has_runs_ = has_runs;
 }
 
 void Node::note_progress_of_recovery() {
@@ -322,10 +324,13 @@ void Node::exchange_with_roster() {
         Time::clock::now() - kCallerRemembered < last_call_from_another_release();
   const std::optional<cluster::NodeStatus> node_status = node_status_;
   const std::set<std::string> voters = std::exchange(voters_, {});
+  const bool has_first_runs = has_runs_ && !std::exchange(has_noted_runs_, true);
   lock.unlock();
   if (node_status && *node_status != roster_.node_status(spec_.name)) {
     roster_.set(spec_.name, *node_status);
   }
+  if (has_first_runs && !study::has_noted_runs(directory_.path()))
+    study::note_reached(directory_.path(), study::Reached::kSomeRuns);
   if (!voters.empty()) roster_.set_voters(voters);
 }
 

@@ -47,7 +47,7 @@ class Node {
   void announce(const protocol::NodeCard& card, const std::string& problem = {});
   // Until that, so that whoever waits for this rank on any host knows that it is at work.
   void announce_recovery();
-  void announce_voters(std::set<std::string> ranks);  // for a leader
+  void announce_standing(std::set<std::string> voters, bool has_runs);  // for a leader
   std::map<std::string, cluster::NodeStatus> etcd_members() const;
   cluster::HostPlan host_plan() const;  // for a coordinator
 
@@ -84,7 +84,8 @@ class Node {
   mutable std::mutex mutex_;
   study::ServerSpec server_;  // the roster's newest
   std::optional<cluster::NodeStatus> node_status_;
-  std::set<std::string> voters_;  // until they are in the roster
+  bool has_runs_ = false, has_noted_runs_ = false;  // see whereabouts.h
+  std::set<std::string> voters_;                    // until they are in the roster
   std::map<std::string, cluster::NodeStatus> etcd_members_;
   cluster::HostPlan host_plan_;
   Time disturbed_;  // when one of those last changed

@@ -165,6 +165,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   run_lock_.reset();
   model_lock_.reset();
   began_ = std::chrono::system_clock::now();
+  const bool begins = !study::StudyDirectory::holds_study(path);
   directory_ = open_or_create(path, study_, host_options);
   reading_ = command == Request::Command::kRead;
   if (command == Request::Command::kRun) study::check_linked_runs(*directory_);
@@ -201,7 +202,11 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   // At once, since further allocations leave when they find that the study has ended.
   if (!reading_) launcher::clear_ending(directory_->path());
   commit_to_start(start);
-  if (!reading_) study::Notes(path, study_file_).record();
+  if (!reading_) {
+    study::Notes(path, study_file_).record();
+    const bool has_runs = !begins && study::has_noted_runs(path);
+    study::note_reached(path, has_runs ? study::Reached::kSomeRuns : study::Reached::kNoRun);
+  }
   cluster::Roster& roster = roster_.emplace(*directory_);
   if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
   // A study that was cut short is launched again only by `quorra run`, and with its new file.
@@ -310,7 +315,6 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   has_served_ = true;
   if (new_host_) new_host_->dismiss();
   if (reading_) return true;
-  study::note_reached(directory_->path(), study::Reached::kSomeRuns);
   const bool launches = run_lock_ != nullptr;
   if (edit_->follow_missed_edits(*roster_, launches))
     model_.emplace(study_, directory_->path(), is_same_model_, launches);
@@ -338,7 +342,6 @@ bool StartedStudy::settle_edit(std::chrono::seconds timeout) try {
 }
 
 void StartedStudy::leave_up() {
-  study::note_reached(directory_->path(), study::Reached::kSomeRuns);
   if (edit_) edit_->leave_waiting();
   own_mode_.reset();
   if (new_host_) new_host_->dismiss();

@@ -43,10 +43,12 @@ fs::path note_at_home(std::string_view name, std::string_view subject) {
   return folder.empty() ? folder : folder / file_name(name, subject);
 }
 
-Notes::Notes(const fs::path& study_path, const fs::path& study_file)
-    : study_path_(study_path),
-      second_(real_path(lies_in(study_file, study_path) ? study_path : study_file).parent_path() /
-              fmt::format(".quorra-notes.{}", ::geteuid())) {}
+Notes::Notes(const fs::path& study_path, const fs::path& study_file) : study_path_(study_path) {
+  const fs::path project = real_path(study_file).parent_path();
+  const bool suits = !lies_in(project, study_path) && ::access(project.c_str(), W_OK) == 0;
+  second_ = (suits ? project : real_path(study_path).parent_path()) /
+            fmt::format(".quorra-notes.{}", ::geteuid());
+}
 
 Notes::Notes(const fs::path& study_path)
     : study_path_(study_path),

@@ -1,5 +1,6 @@
 // What a study's directory cannot say of itself, once it has been rolled back or lost, is noted
-// outside it: in the user's home or, where that cannot be written, beside the study's file.
+// outside it: in the user's home or, where that cannot be written, beside the study's file or,
+// failing that, its directory.
 #pragma once
 
 #include <filesystem>

@@ -75,6 +75,10 @@ void note_reached(const fs::path& study_path, Reached reached) {
   notes.write(kReachedNote, subject, reached == Reached::kEveryRun ? kEveryRun : kSomeRuns);
 }
 
+bool has_noted_runs(const fs::path& study_path) {
+  return !Notes(study_path).read(kReachedNote, real_path(study_path).native()).empty();
+}
+
 void check_no_runs_are_missing(const fs::path& study_path, const fs::path& study_file,
                                bool makes_its_runs) {
   const Notes notes(study_path, study_file);

@@ -16,9 +16,10 @@ void note_whereabouts(const std::filesystem::path& study_path,
 // For a path that holds no study. Throws UserError if this machine's last one there still exists.
 void check_no_study_is_missing(const std::filesystem::path& study_path);
 
-// How far a study had got. One that is running is taken to have counted some of its runs.
+// How far a study had got. Only its stop can say that it has counted every run.
 enum class Reached : uint8_t { kNoRun, kSomeRuns, kEveryRun };
 void note_reached(const std::filesystem::path& study_path, Reached reached);
+bool has_noted_runs(const std::filesystem::path& study_path);
 
 // Likewise for a vacant path, which a command is to start from `study_file`. Throws UserError if
 // the last study there had counted runs, unless it had ended and the command `makes_its_runs`
