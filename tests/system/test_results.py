@@ -354,21 +354,21 @@ def test_export_that_fails_leaves_the_old_file_and_no_other(make_cluster: MakeCl
     play(cluster, [0])
     folder = cluster.home / "out"
     folder.mkdir()
+    for name in ("maps.nc", "maps.xmf"):
+        cluster.quorra("export", folder / name)
+    old = {file.name: file.read_bytes() for file in folder.iterdir()}
+    play(cluster, [1])
 
     def limit_files() -> None:
         signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
         resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))
 
     for name in ("maps.nc", "maps.xmf"):
-        (folder / name).write_text("old")
         command = cluster.command("export", folder / name)
         done = subprocess.run(command, preexec_fn=limit_files, capture_output=True, text=True)
         assert done.returncode == 2 and done.stderr.startswith("error: cannot write"), done.stderr
         assert "File too large" in done.stderr
-    assert {file.name: file.read_text() for file in folder.iterdir()} == {
-        "maps.nc": "old",
-        "maps.xmf": "old",
-    }
+    assert {file.name: file.read_bytes() for file in folder.iterdir()} == old
 
 
 @pytest.mark.as_root
