@@ -44,6 +44,7 @@ An entry that is marked **superseded** tells of a design that has been replaced,
 - [What a stated error costs in a rank](stated-error-in-a-rank.md): first touches, waves of rounds, and states left on disk.
 - [Scenarios](scenarios.md): a state for each, the same draws, and the paired change.
 - [A budget for kept values](kept-disk.md): what it counts, and what happens when it is spent.
+- [How often the intervals of weighted events hold](coverage-of-intervals.md): their measured coverage, with strata, conditions and failed runs.
 
 ## Committing a run
 
@@ -77,6 +78,7 @@ An entry that is marked **superseded** tells of a design that has been replaced,
 - [Resuming a stopped study](resuming.md): last checkpoints, and an index. **Superseded in part.**
 - [Checkpoints and scrubbing beside commits](housekeeping.md): removing files held commits up.
 - [Visiting only what changed](lulls.md): where a rank's loop spends its time.
+- [The files that a rank starts with](inherited-files.md): why none is removed until the leader says so, and what a full disk does.
 
 ## The solver's side
 
@@ -108,6 +110,7 @@ An entry that is marked **superseded** tells of a design that has been replaced,
 - [Continued runs](continued-runs.md): saves beside the solver's checkpoint, and what earns a free job.
 - [Spilled runs](spilled-runs.md): a run over its solver's memory, and why it spills early.
 - [The solver's own mesh, and gauges by their coordinates](solvers-meshes-and-gauges.md): reusing the feed's readers.
+- [One rule for dry ground](dry-ground.md): a side in place of a number, and how a stored study learns which maps the old rule spoils.
 
 ## Running a study
 
@@ -145,6 +148,8 @@ An entry that is marked **superseded** tells of a design that has been replaced,
 - [A deferred shuffle](deferred-shuffle.md): why `send` still makes a run's ranks meet.
 - [Runs that go wrong](runs-that-go-wrong.md): when to give a run up, and when only to point at it.
 - [Stopping early](stopping-early.md): telling a broken solver from a hard study.
+- [One directory for a run](one-directory-for-a-run.md): how all the jobs of a continued run share a tree, and what happens if one may still be alive.
+- [One record of the model](one-record-of-the-model.md): why the ledger lists every input, and how a run's result is told from an edit.
 
 ## Reading the maps
 
