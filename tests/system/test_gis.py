@@ -151,8 +151,8 @@ def test_meshio_reads_xdmf(cluster: Cluster) -> None:
     np.testing.assert_array_equal(points[cells.data].mean(axis=1).T[:2], [maps.cell_x, maps.cell_y])
     assert time == 5400
     np.testing.assert_array_equal(arrays["depth_p95"][0], maps.depth[3, 2])
-        reached = maps.arrival[2].where(np.isfinite)  # "never" is no data, as in a raster
-        np.testing.assert_array_equal(arrays["arrival_p50"][0], reached)
+    reached = maps.arrival[2].where(np.isfinite)  # "never" is no data, as in a raster
+    np.testing.assert_array_equal(arrays["arrival_p50"][0], reached)
 
     wall = meshio.read(export(cluster, "wall.xdmf", "--field=p", "--step=1"))
     np.testing.assert_array_equal(np.concatenate(wall.cell_data["p_p5"]), maps.p[1, 1])
