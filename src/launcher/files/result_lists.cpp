@@ -16,6 +16,7 @@
 #include "platform/os/held_folder.h"
 #include "platform/os/write_all.h"
 #include "study/directory/entries.h"
+#include "study/directory/notes.h"
 
 namespace quorra::launcher {
 namespace {
@@ -251,7 +252,8 @@ fs::path ResultLists::drop_results(const fs::path& folder, std::vector<std::stri
   fs::path earlier;
   for (int pass = 0; pass < 3 && !names.empty() && (pass == 0 || refresh(folder)); ++pass) {
     std::erase_if(names, [&](const std::string& name) {
-      return name.starts_with(kResultLists) || is_result(folder / name, earlier);
+      return name.starts_with(kResultLists) || name.starts_with(study::Notes::kFolder) ||
+             is_result(folder / name, earlier);
     });
   }
   return earlier;

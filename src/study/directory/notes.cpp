@@ -47,7 +47,7 @@ Notes::Notes(const fs::path& study_path, const fs::path& study_file) : study_pat
   const fs::path project = real_path(study_file).parent_path();
   const bool suits = !lies_in(project, study_path) && ::access(project.c_str(), W_OK) == 0;
   second_ = (suits ? project : real_path(study_path).parent_path()) /
-            fmt::format(".quorra-notes.{}", ::geteuid());
+            (kFolder + std::to_string(::geteuid()));
 }
 
 Notes::Notes(const fs::path& study_path)

@@ -36,6 +36,8 @@ class Notes {
   // The home's first.
   std::vector<std::filesystem::path> files(std::string_view name, std::string_view subject) const;
 
+  // How the name of the second place begins. It is no input of the runs.
+  static constexpr char kFolder[] = ".quorra-notes.";
   // The file in the witness folder that record() writes.
   static constexpr char kRecord[] = "second-notes";
 
