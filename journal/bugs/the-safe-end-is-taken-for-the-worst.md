@@ -10,6 +10,8 @@
 
 **What failed.** The text of an expression cannot show that the load above only rises, since its square does not. So the function first tries the expression on 1,024 sets of positive numbers, and reads the text only if those show both directions, or neither.
 
+A model's test of that fix found two gaps. `where(depth > 0.1, clearance, 0)` rises with the depth in those trials, so its highest value was taken, with no question. A mask now says nothing about the field that it masks. And a stored study was refused the key for which its warning asked, if that would have moved dry ground in a new study. Its sides are no longer compared, since no key moves them.
+
 **Cost.** A study with return periods needs the key for each field of an unusual name.
 
-**Tests.** `test_worse_ends.py`, and `test_marked_arrivals.py`.
+**Tests.** `test_worse_ends.py`, `test_a_study_of_0_6_0_can_be_told_that_low_is_worse`, and `test_marked_arrivals.py`.

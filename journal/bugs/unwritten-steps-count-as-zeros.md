@@ -8,8 +8,10 @@
 
 **Fix.** The steps end with the last for which HDF5 has stored a chunk. The usual rule for short runs then applies. A last step that is all zeros or all fill values, and was written, still counts.
 
-**What remains.** A contiguous array that is partly written, and a classic NetCDF file, have the same bytes as if the solver had written dry steps. Refusing every run that ends dry would refuse sound ones, so those need `--ended`.
+A model's test of that fix found two more cases. An array with nothing written at all still counted whole, and is now refused. And with NetCDF's filling off, an unwritten chunk gave uninitialised memory, which is not masked, so such an array is always looked into.
 
-**Cost.** NetCDF needs `h5py` if a file's last step has no value at all.
+**What remains.** A step that is skipped before the last written one counts as its fill value. A contiguous array that is partly written, and a classic NetCDF file, have the same bytes as if the solver had written dry steps. Refusing every run that ends dry would refuse sound ones, so those need `--ended`.
 
-**Test.** `test_a_run_ends_with_the_last_step_that_it_stored`.
+**Cost.** NetCDF needs `h5py` if a file's last step has no value at all, or if a chunked array of fixed size has filling off.
+
+**Tests.** `test_feed_unwritten.py`.

@@ -112,7 +112,8 @@ nlohmann::json describe_made_fields(const study::Study& study) {
 }
 
 // A file does not say on which side its arrays' dry ground is. Each has the side that would leave
-// it on the field's own, or else none. Python gives it the number `dry`, and gets NaN for it.
+// it on the field's own, or else none. A field's may be below only by default, so that puts no
+// array's above. Python gives it the number `dry`, and gets NaN for it.
 void add_dry_ground(const study::Formula& formula, study::DryMark own, nlohmann::json& described) {
   // An array may really have a small mark's number, as a bed at -1 does, so that one is never
   // given.
@@ -122,7 +123,8 @@ void add_dry_ground(const study::Formula& formula, study::DryMark own, nlohmann:
     std::vector<int> ways(formula.names.size());
     ways[input] = 1;
     const auto [rises, falls] = formula.trend(ways, study::Formula::Through::kShifts);
-    marks.push_back({{number, rises == falls ? NAN : rises ? own.place : -own.place}});
+    const bool has_side = rises != falls && (rises || own.place > 0);
+    marks.push_back({{number, !has_side ? NAN : rises ? own.place : -own.place}});
   }
   Bytes code = encode(formula);
   Encoder(code).put(marks);

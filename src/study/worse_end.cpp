@@ -45,9 +45,17 @@ WorseEnd worse_end_of_name(const std::string& name) {
 }
 
 WorseEnd worse_end_of(const Formula& formula, std::span<const std::optional<WorseEnd>> inputs) {
-  std::vector<int> ways;
-  for (const std::optional<WorseEnd> end : inputs)
+  std::vector<int> ways, unknown;
+  for (const std::optional<WorseEnd> end : inputs) {
     ways.push_back(static_cast<int>(end.value_or(WorseEnd::kUnknown)));
+    unknown.push_back(end == WorseEnd::kUnknown);
+  }
+  const auto give_values = [&](std::span<const int> chosen) {
+    const auto [rises, falls] = formula.trend(chosen, Formula::Through::kValues);
+    return rises || falls;
+  };
+  // In `where(depth > 0.1, clearance, 0)`, the depth only says where there is a value.
+  if (give_values(unknown) && !give_values(ways)) return WorseEnd::kUnknown;
   Formula::Trend trend = trend_in_trials(formula, ways);
   if (trend.rises == trend.falls) trend = formula.trend(ways, Formula::Through::kValues);
   if (!trend.rises && !trend.falls) trend = formula.trend(ways, Formula::Through::kConditions);

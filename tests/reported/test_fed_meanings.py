@@ -8,7 +8,7 @@ import h5py
 import numpy as np
 import pytest
 
-from reported.files_rig import Study, write_netcdf
+from reported.files_rig import Study, write_netcdf, xdmf_array, xdmf_series
 from system.test_feed_preview import preview
 
 SMALL = "cells = 2\nsteps = 1\n"
@@ -129,6 +129,34 @@ def test_the_feed_asks_whether_a_small_mark_in_a_file_is_dry_ground(
         assert "fill_value = -1" in study.said
 
 
+@pytest.mark.parametrize("neighbour, is_real", [(8, False), (-0.9, True)])
+def test_it_asks_about_a_rare_mark_too_unless_real_values_are_near(
+    study: Study, neighbour: float, is_real: bool
+) -> None:
+    values = [[8.0] * 1998 + [neighbour, -1]]
+    file = write_netcdf(study.made("out.nc"), {"t": ("time cell", values, {})})
+    keys = "cells = 2000\nsteps = 1\n[fields.arrival]\nmissing = -1\n"
+    assert study.feed(keys, [file], "arrival=out.nc:=t / 4") == is_real, study.said
+    assert is_real or "fill_value = -1" in study.said
+
+
+def test_it_asks_about_one_in_an_xdmf_function(study: Study) -> None:
+    times = '<DataItem Dimensions="2">8 -1</DataItem>'
+    item = f'<DataItem ItemType="Function" Function="$0 / 4" Dimensions="2">{times}</DataItem>'
+    (file := study.made("out.xmf")).write_text(xdmf_series([xdmf_array("t", item)]))
+    keys = f"{SMALL}[fields.arrival]\nmissing = -1\n"
+    assert not study.feed(keys, [file], "arrival=out.xmf:t") and "fill_value = -1" in study.said
+    assert study.feed(keys + "fill_value = -1\n", [file], "arrival=out.xmf:t"), study.said
+    assert study.read("arrival_max").ravel().tolist() == [2, -1]
+
+
+def test_the_feed_does_not_take_dry_ground_for_deep_water(study: Study) -> None:
+    file = write_netcdf(study.made("out.nc"), {"stage": ("time cell", [[11.0, -9999]], {})})
+    keys = f'{SMALL}[fields.gap]\nmissing = -9999\nunits = "m"\n'
+    assert study.feed(keys, [file], "gap=out.nc:=max(12 - stage, 0)"), study.said
+    assert study.read("gap_max").ravel().tolist() == [1, -9999]
+
+
 def test_dry_ground_falls_in_no_class_by_default(study: Study) -> None:
     wanted = {
         "where(h * (v + 0.5) < 0.75, 1, where(h * (v + 0.5) < 2, 2, 3))": [2, -9999],
@@ -168,6 +196,9 @@ def test_an_array_that_has_the_mark_dries_no_wet_cell(
     arrays: Any = {"a": ("time cell", [[2.0, 2]], {}), "b": ("time cell", [[0.0, mark]], {})}
     file = write_netcdf(study.made("out.nc"), arrays)
     text = f"{SMALL}[fields.q]\nlow_is_worse = false\nmissing = {mark}\n"
+    if mark == -1:  # only the user can say that this one is real
+        assert not study.feed(text, [file], f"q=out.nc:={source}") and "fill_value" in study.said
+        text += "fill_value = -9999\n"
     assert study.feed(text, [file], f"q=out.nc:={source}"), study.said
     assert study.read("q_max").ravel().tolist() == [2, wanted]
 

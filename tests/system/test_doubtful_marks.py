@@ -78,6 +78,26 @@ def test_only_such_a_mark_is_asked_about(
     assert (bool(plan.returncode), "low_is_worse" in plan.stderr) == (is_asked, is_asked)
 
 
+@pytest.mark.parametrize(
+    "made, refusal",
+    [
+        ({"expression": "where(depth > 9000, 7, depth)"}, "write depth == 9999"),
+        ({"expression": "9999 <= depth"}, "write depth == 9999"),
+        ({"expression": "arrival < 0"}, "write arrival == -1"),
+        ({"total": "depth", "missing": 9999}, "never dry"),
+        ({"expression": "depth == 9999 or arrival == -1"}, ""),
+        ({"expression": "depth - 9000 > 0 or depth > 1250 or arrival < 1"}, ""),
+    ],
+)
+def test_what_may_take_a_mark_for_its_number_is_refused(
+    make_cluster: MakeCluster, made: dict[str, Any], refusal: str
+) -> None:
+    fields = {"depth": {"missing": 9999}, "arrival": {"missing": -1}, "made": made}
+    cluster = make_cluster(STUDY | {"fields": fields})
+    plan = subprocess.run([QUORRA, "plan", cluster.study_file], capture_output=True, text=True)
+    assert bool(plan.returncode) == bool(refusal) and refusal in plan.stderr, plan.stderr
+
+
 @pytest.mark.parametrize("stored_as", [10, 11])
 def test_a_stored_study_says_so_if_its_mark_counts_as_a_number(
     tmp_path: Path, stored_as: int
@@ -127,3 +147,22 @@ def test_a_study_of_0_6_0_keeps_its_rule_and_says_which_maps_that_spoils(tmp_pat
         assert asked.again_max.values.ravel().tolist() == [1, 0] and "warning" not in asked.attrs
         with pytest.warns(UserWarning, match="The maps of on_hill may be wrong"):
             quorra.ask(cluster.dir, totals={"cells": "on_hill"})
+
+
+def test_a_study_of_0_6_0_can_be_told_that_low_is_worse(tmp_path: Path) -> None:
+    """Its return levels may need the key, though that cannot move its dry ground."""
+    archive = ROOT / "tests/stored/marked-12.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)
+    (tmp_path / "rates.csv").write_text("rate\n" + "0.01\n" * 2)
+    rates = {"return_periods": [100], "weights": {"table": "rates.csv", "columns": ["rate"]}}
+    fields = dict(marked.WITH_EXPRESSIONS["fields"])
+    fields["depth"] = fields["depth"] | {"low_is_worse": True}
+    fields |= {name: fields[name] | {"weighted": False} for name in fields.keys() - {"depth"}}
+    with Cluster(tmp_path, marked.WITH_EXPRESSIONS) as cluster:
+        cluster.environment["QUORRA_ORIGINAL"] = str(cluster.dir)
+        before = quorra.open(cluster.up().dir).depth_min.load()
+        cluster.revise(rates | {"fields": fields})
+        cluster.quorra("reweight", cluster.study_file)
+        maps = quorra.open(cluster.dir)
+        assert "depth_level_lower" in maps
+        np.testing.assert_array_equal(maps.depth_min, before)

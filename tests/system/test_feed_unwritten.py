@@ -8,6 +8,7 @@ import netCDF4
 import numpy as np
 import pytest
 
+from quorra.errors import BadInput
 from quorra.feed.array_files import Hdf5, Netcdf
 from quorra.feed.output import Wanted
 from quorra.feed.xdmf import Xdmf
@@ -52,6 +53,38 @@ def test_a_run_ends_with_the_last_step_that_it_stored(
     others = {"hdf5": Hdf5(tmp_path / "out.h5", ""), "netcdf": Netcdf(tmp_path / "out.nc", "")}
     found = values_of(others.get(form) or xdmf(tmp_path, items))
     assert [[value or 0 for value in step] for step in found] == steps
+
+
+@pytest.mark.parametrize("form", ["hdf5", "netcdf", "xdmf"])
+@pytest.mark.parametrize("axes", [("node",), ("time", "node")])
+@pytest.mark.parametrize("is_written", [False, True])
+def test_an_array_that_was_never_written_is_not_a_dry_run(
+    tmp_path: Path, form: str, axes: tuple[str, ...], is_written: bool
+) -> None:
+    shape = (STEPS, NODES)[-len(axes) :]
+    with h5py.File(tmp_path / "out.h5", "w") as h5, netCDF4.Dataset(tmp_path / "out.nc", "w") as nc:
+        nc.createDimension("time", STEPS), nc.createDimension("node", NODES)
+        plain, filled = h5.create_dataset("H", shape, "f4"), nc.createVariable("H", "f4", axes)
+        if is_written:
+            plain[:], filled[:] = 0, np.ma.masked_all(shape, "f4")
+    item = '<DataItem Format="HDF">out.h5:/H</DataItem>'
+    items = [slab(step, item) for step in range(STEPS)] if "time" in axes else [item]
+    others = {"hdf5": Hdf5(tmp_path / "out.h5", ""), "netcdf": Netcdf(tmp_path / "out.nc", "")}
+    output = others.get(form) or xdmf(tmp_path, items)
+    if is_written:
+        assert len(values_of(output)) == len(items)
+    else:
+        with pytest.raises(BadInput, match="none of its values was ever written"):
+            values_of(output)
+
+
+@pytest.mark.parametrize("written", [3, STEPS])
+def test_unwritten_steps_are_found_where_netcdf_fills_nothing(tmp_path: Path, written: int) -> None:
+    with netCDF4.Dataset(tmp_path / "out.nc", "w") as file:
+        file.createDimension("time", STEPS), file.createDimension("node", NODES)
+        keys: Any = {"fill_value": False, "chunksizes": (1, NODES)}
+        file.createVariable("H", "f4", ("time", "node"), **keys)[:written] = 1
+    assert values_of(Netcdf(tmp_path / "out.nc", "")) == [[1] * NODES] * written
 
 
 @pytest.mark.parametrize("form", ["HDF", "Binary", "XML"])

@@ -95,6 +95,17 @@ def test_a_feature_asks_only_if_it_has_cells_to_choose_from(make_cluster: MakeCl
     assert (road.clearance_max.item(), road.room_min.item()) == (0, 8)
 
 
+def test_a_mask_does_not_say_which_end_of_another_field_is_worse(make_cluster: MakeCluster) -> None:
+    cluster = study_with(make_cluster, {"clearance": KEPT, "depth": KEPT}).up()
+    send(cluster)
+    road = cluster.home / "road.csv"
+    for text in "where(depth > 0.1, clearance, 0)", "clearance * (depth > 0.1)":
+        with pytest.raises(quorra.BadInput, match="--low-is-worse wet"):
+            quorra.ask(cluster.dir, expressions={"wet": text}, at=road)
+    answer = quorra.ask(cluster.dir, expressions={"wet": "depth * (clearance < 9)"}, at=road)
+    assert answer.wet_max.item() == 4
+
+
 def test_an_edit_cannot_move_dry_ground(make_cluster: MakeCluster) -> None:
     cluster = study_with(make_cluster, {"x": {"missing": 9999, "low_is_worse": False}}).up()
     cluster.revise({"fields": {"x": {"missing": 9999, "low_is_worse": True}}})

@@ -145,8 +145,11 @@ class _ArrayFile(Output):
         rows = quantities.rows_of(array, time.size) if time and time.role != "time" else []
         times = [When()] * len(rows) or times_of(around, time or Dimension("", 1))
         moves, stored = True, _stored_steps(array, axis, wanted.fill_value)
-        written = None if axis is None else self._steps_written(array, axis)
-        for step, when in enumerate(itertools.islice(times, written or None)):
+        is_series = axis is not None and array.stored.shape[axis] > 1
+        written = self._steps_written(array, axis or 0) if is_series else None
+        if written == 0:
+            raise self.never_wrote(wanted)
+        for step, when in enumerate(itertools.islice(times, written)):
             if moves:
                 places = Places(around, sizes, time, step, wanted)
                 marks = places.landmarks()
@@ -162,6 +165,9 @@ class _ArrayFile(Output):
                     facts["ids"] = self._turned_ids(ids, sizes, grid)
                 blank = Step(np.empty(0), centres, corners=places.corners, **facts)
             values = grid.turn(next(stored))[:cells]
+            is_blank = not is_series and array.stored.shape and not np.ma.filled(values, 0).any()
+            if is_blank and not self._steps_written(array, 0):
+                raise self.never_wrote(wanted)
             row, its_units = rows[step] if rows else ("", units)
             is_classes = quantities.holds_classes(array, values)
             yield blank._replace(
@@ -431,11 +437,16 @@ class Netcdf(_ArrayFile):
         return self._find(array.axes[axis], array)
 
     def _steps_written(self, array: Variable, axis: int) -> int:
-        """Only a last step with no value can be unwritten, and only the HDF5 below shows that."""
-        steps = array.stored.shape[axis]
-        if steps < 2 or not self._file.data_model.startswith("NETCDF4"):
+        """Only the HDF5 below shows that. An unwritten step has no value, if it is filled."""
+        stored = array.stored
+        steps = stored.shape[axis]
+        if not self._file.data_model.startswith("NETCDF4"):
             return steps
-        if np.ma.count(array.read((*[slice(None)] * axis, steps - 1))):
+        is_fixed = not stored.get_dims()[axis].isunlimited()
+        is_unfilled = (
+            is_fixed and stored.chunking() != "contiguous" and "filling off" in str(stored)
+        )
+        if not is_unfilled and np.ma.count(array.read((*[slice(None)] * axis, steps - 1))):
             return steps
         import h5py
 

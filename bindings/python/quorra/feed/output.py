@@ -44,6 +44,8 @@ class Wanted(NamedTuple):
     positions: Any = None  # with `any_mesh`, the x, y and z of each id in the place's mesh.file
     may_be_partial: bool = False  # a step with ids, or a window of `grid`, may have fewer cells
     dry_mark: float | None = None  # the field's own, unless a real value could have that number
+    # Is given the arrays of any arithmetic, as rows, and refuses any that may have a small mark.
+    check_operands: Callable[[Any], None] = lambda rows: None
 
 
 class When(NamedTuple):
@@ -121,6 +123,12 @@ class Output:
 
     def close(self) -> None:
         pass
+
+    def never_wrote(self, wanted: Wanted) -> BadInput:
+        return BadInput(
+            f"{self.path} has room for '{wanted.name}', but none of its values was ever written."
+            "\n  See why the solver stopped. It must write the array even if all is dry."
+        )
 
     def lacks(self, wanted: Wanted, names: Iterable[str]) -> BadInput:
         names = sorted(set(names))

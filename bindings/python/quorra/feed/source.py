@@ -103,7 +103,8 @@ class Source:
         # `missing` is outside the results, but an array may really have it, as a bed at -1 does.
         mark = field.get("dry_mark", 0)
         self._mark = None if -999 < mark < 9999 else mark
-        self._wanted = [wanted._replace(name=name, dry_mark=self._mark) for name in self.arrays]
+        wanted = wanted._replace(dry_mark=self._mark, check_operands=self._check_is_no_mark)
+        self._wanted = [wanted._replace(name=name) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
         self._times = Times(self.files, self.field, self.steps, field.get("time"))
@@ -118,7 +119,8 @@ class Source:
         self._checked: object = None  # the function that last gave centres
         self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
         self._has_dry_side: bool = field.get("has_dry_side", False)
-        self._small_mark = mark if self._mark is None and "fill_value" not in field else None
+        is_doubtful = self._has_dry_side and self._mark is None and "fill_value" not in field
+        self._small_mark = mark if is_doubtful else None
         self._newest: list[Any] = []
         self._seen = 0
         self._starts: set[float] = set()  # from which its files' times have counted
@@ -348,14 +350,14 @@ class Source:
             )
 
     def _check_is_no_mark(self, values: Any) -> None:
-        """A value that just happens to be a small mark is rare."""
-        if (
-            self._small_mark is None
-            or holds(values, [self._small_mark]).sum() <= values.size / 1000
-        ):
+        """A value that just happens to be a small mark is rare, and has others near it."""
+        if self._small_mark is None or not (found := holds(values, [self._small_mark])).any():
+            return
+        has_company = ((values / self._small_mark > 0.5) & ~found).any(axis=1)
+        if found.sum() <= values.size / 1000 and has_company[found.any(axis=1)].all():
             return
         raise BadInput(
-            f"the arrays of {self.field} are often {self._small_mark:g}, which may be a real value "
+            f"the arrays of {self.field} have {self._small_mark:g}, which may be a real value "
             f"or may stand for dry ground.\n  If it is dry, give the field fill_value = "
             f"{self._small_mark:g}. If it is real, give it a fill_value that the files never have."
         )
@@ -366,8 +368,7 @@ class Source:
             parts = np.ma.vstack([one.values.reshape(len(values), -1).T for one in arrays])
             missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
             known = np.where(missing, 0, parts.data)
-            if self._has_dry_side:
-                self._check_is_no_mark(known)
+            self._check_is_no_mark(known)
             marked = holds(known, [self._mark])
             if self._formula and self._has_dry_side:  # the library then knows dry ground
                 inputs = np.where(marked, self._formula["dry"], known.astype(float))

@@ -114,7 +114,10 @@ class Xdmf(Output):
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         whole, grids = self._grids_with(wanted)
         listed = self._listed_times(whole)
-        for step, grid in enumerate(grids[: self._steps_written(grids, wanted.name) or None]):
+        written = self._steps_written(grids, wanted.name)
+        if grids and not written:
+            raise self.never_wrote(wanted)
+        for step, grid in enumerate(grids[:written]):
             arrays = self._arrays(grid, wanted.name)
             if not arrays:
                 raise self.lacks(wanted, (one.get("Name", "") for one in grid.findall("Attribute")))
@@ -347,6 +350,9 @@ class Xdmf(Output):
         self, formula: str, inner: list[Element], name: str, wanted: Wanted | None
     ) -> Any:
         parts = [np.squeeze(self._item(one, name, wanted)) for one in inner]
+        if wanted:
+            for part in parts:
+                wanted.check_operands(np.ma.filled(part, 0).reshape(1, -1))
         mark = wanted and wanted.dry_mark  # which is no number to compute with
         parts = [
             np.ma.masked_where(holds(np.ma.getdata(it), [mark]), it).astype(float) for it in parts
