@@ -10,4 +10,4 @@
 
 **Cost.** A launched solver can again use a rate whose edit then passes for reweighting. [No design has both](../weights.md#a-solver-that-opens-the-table), and this one is right for all who follow the guide.
 
-**Test.** `test_a_stream_reads_past_a_column_of_weights`. `test_an_edit_of_a_rate_that_a_launched_solver_used_only_reweights` shows what cannot be mended.
+**Test.** `test_a_stream_reads_past_a_column_of_weights`. `test_an_edit_of_a_rate_that_a_solver_started_by_hand_has_used_is_refused` shows what is still open.

@@ -14,6 +14,6 @@ The same factor shows whether a short run begins with the study, which was check
 
 **Still open.** One factor in every run's times cannot be noticed. A study has a step of 600 s, and its files say 0, 1200 and 2400. They are wrong if those are seconds, and right if they count
 time steps of 0.5 s. The study and the files are the same in both cases, so to refuse one refuses the other, and 0.4.0 promised that such times "need only be in proportion".
-The manual states this, and `test_times_that_are_all_off_by_one_factor_are_refused_only_if_they_have_units` tests it.
+The manual states this, and `test_times_that_are_all_off_by_one_factor_are_refused` shows it, as an expected failure.
 
 **Test.** `test_times_without_units_are_held_to_other_runs` and the two after it, in `tests/system/test_feed_every_way.py`.

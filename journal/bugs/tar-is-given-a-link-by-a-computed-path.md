@@ -11,4 +11,4 @@ On a file system that does not record the reading of a link, this falls under [t
 
 **The boundary.** The last name does not exist by hand, and is there because 0.5.0 promised it. `tar cf x *` meets it and wants no folder there, while `tar cf x $computed` wants the folder. `tar` gets the same word from both, and makes the same calls.
 A copy, or a dead end that leads to one, would put a whole folder in the first script's archive, and refuse its run if it also writes there. So the name stays a link unless a script spells it.
-`test_a_computed_second_name_gives_tar_a_link`, in `tests/system/test_boundaries.py`, shows what is documented.
+`test_tar_gets_a_listed_folders_files_or_the_run_does_not_count`, in `tests/system/test_boundaries.py`, shows it, as an expected failure.

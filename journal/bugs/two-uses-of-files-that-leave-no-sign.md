@@ -1,6 +1,6 @@
 # Two uses of files that leave no sign
 
-Both can give a wrong map, and both are in [the limits](../../docs/reference/limits.md#what-is-not-protected). Each has a twin that is ordinary use, and that shows Quorra exactly the same. Their tests are in `tests/system/test_boundaries.py`.
+Both can give a wrong map, and both are in [the known issues](../../docs/operating/known-issues.md#a-map-is-wrong). Each has a twin that is ordinary use, and that shows Quorra exactly the same. Their tests are in `tests/system/test_boundaries.py`.
 
 ## A continued job that makes a withheld file again
 
@@ -25,4 +25,4 @@ Both move the same times of access, and raise the same events, which name no pro
 
 So the first run must start again, or the second must count. The first is each `du` and each night's backup, and a long run would never end. The second needs a solver that lists an input but never tries to open it, and every run that does so must be looked at just then.
 Only a filter on the job's own system calls could tell them apart, and [that changes what the job can do](../looks.md#a-visit-has-an-end).
-The test is `test_a_walk_is_taken_for_yours_while_you_are_busy_in_the_directory`.
+The test is `test_a_run_that_misses_a_file_does_not_count_while_you_look_at_it`, which is expected to fail.

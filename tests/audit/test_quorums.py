@@ -1,8 +1,11 @@
 """Losing one host, with all its ranks, loses no run and does not stop the study."""
 
+from pathlib import Path
+
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
+from support.open_bugs import is_open_but_not_run
 
 
 @pytest.mark.parametrize(
@@ -32,3 +35,8 @@ def test_the_study_goes_on_as_one_host_returns_and_another_leaves(tmp_path):
 
 def test_three_ranks_go_on_when_one_is_lost_as_another_restarts(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "", "gone_as_another_restarts")
+
+
+@is_open_but_not_run("two of the hosts have a majority of the votes", "it waits for minutes")
+def test_four_hosts_go_on_if_one_does_not_return_from_a_power_cut(tmp_path: Path) -> None:
+    assert_promises_hold(tmp_path, "2,2,1,1", "", "first_host_stays_off")

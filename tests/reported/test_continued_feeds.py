@@ -1,12 +1,16 @@
 """The feed of a run whose jobs all write in its restart folder."""
 
+import sys
 from pathlib import Path
 from typing import Iterator
 
 import numpy as np
 import pytest
+import xarray
 
 from reported.files_rig import Study, write_netcdf
+from support.cluster import QUORRA, MakeCluster
+from support.open_bugs import is_open
 
 ENDS = "seq 3 >log; echo NORMAL END >>log"
 LIKE_A_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be an old copy")
@@ -87,3 +91,49 @@ def test_a_frame_that_is_repeated_under_another_date_is_sent_once(
         assert study.read("h_max")[:, 0].tolist() == [1, 2, 3, 4, 5]
     else:
         assert "more than the 5 steps" in (study.home / "study/runs/0/2/solver.log").read_text()
+
+
+# Writes SELAFIN. The first job has a checkpoint at step 2, writes on, and is killed.
+IS_KILLED_ONCE = """
+import os, signal, sys, numpy as np
+folder, torn, noise = os.environ["QUORRA_RESTART_DIR"], int(sys.argv[1]), float(sys.argv[2])
+def record(data):
+    size = np.array(len(data), ">i4").tobytes()
+    return size + data + size
+def ints(*values): return record(np.array(values, ">i4").tobytes())
+def reals(*values): return record(np.array(values, ">f4").tobytes())
+def frame(step, noise=0): return reals(60 * step) + reals(*[(1 + step) * (1 + noise)] * 4)
+header = record(b" " * 80) + ints(1, 0) + record(b"WATER DEPTH     M".ljust(32))
+header += ints(1, *[0] * 9) + ints(2, 4, 3, 1) + ints(1, 2, 3, 2, 4, 3) + ints(1, 2, 4, 3)
+header += reals(0, 1, 0, 1) + reals(0, 0, 1, 1)
+if not os.path.exists(folder + "/checkpoint"):
+    open(folder + "/checkpoint", "w").write("2")
+    with open(folder + "/r2d-1.slf", "wb") as out:
+        out.write(header + b"".join(map(frame, range(4))) + frame(4)[:torn])
+    os.kill(os.getpid(), signal.SIGKILL)
+with open(folder + "/r2d-2.slf", "wb") as out:
+    out.write(header + frame(2) + b"".join(frame(step, noise) for step in range(3, 6)))
+"""
+
+
+@pytest.mark.parametrize(
+    "torn_bytes, noise",
+    [
+        (0, 0),
+        pytest.param(20, 0, marks=is_open("an earlier job's torn file is refused")),
+        pytest.param(0, 2e-7, marks=is_open("only equal bits make a frame a repeat")),
+    ],
+)
+def test_a_killed_job_loses_only_the_steps_since_its_checkpoint(
+    make_cluster: MakeCluster, torn_bytes: int, noise: float
+) -> None:
+    command = [str(QUORRA), "feed", "--field", "depth={restart_dir}/r2d-*.slf:WATER DEPTH", "--"]
+    command += [sys.executable, "solver.py", str(torn_bytes), str(noise)]
+    runs = {"count": 1, "max_attempts": 2, "command": command, "continue_codes": [75]}
+    cluster = make_cluster({"steps": 6, "time": {"step": 60}, "runs": runs})
+    del cluster.study["cells"]
+    cluster.revise({"nodes": 4})
+    (cluster.home / "solver.py").write_text(IS_KILLED_ONCE)
+    cluster.run()
+    depths = xarray.load_dataset(cluster.dir / "maps.nc").depth_max[:, 0]
+    np.testing.assert_allclose(depths, [1, 2, 3, 4, 5, 6], rtol=1e-6)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from support.open_bugs import is_open
 from support.slurm import Slurm
 
 from reported.trigger import WITHOUT_TRIGGER
@@ -156,6 +157,20 @@ def test_a_restored_study_continues_its_long_runs_from_the_backup(site):
     said += site.quorra("run", site.file).stdout
     computed = sorted(int(note.name.split("-")[2]) for note in notes.iterdir())
     assert computed[0] == 4, f"it began again with step {computed[0]}, and said only:\n{said}"
+
+
+@is_open("a checkpoint is recognised by its files' times")
+def test_so_it_does_from_a_backup_that_has_lost_the_files_times(site: Site) -> None:
+    notes = describe_long_runs(site, 1)
+    job = site.spawn(site.line("run", site.file))
+    assert eventually(lambda: list(notes.glob("0-*-1")), 40)
+    job.send_signal(signal.SIGINT)
+    job.wait(60)
+    shell("cp -a D backup && rm -r D notes/* && cp -a backup D && touch hurry", site.home)
+    shell("find D/runs -type f -exec touch -d 2001-01-01 {} +", site.home)
+    site.quorra("restore")
+    site.quorra("run", site.file)
+    assert not list(notes.glob("0-*-1"))
 
 
 def test_a_long_run_that_went_further_behind_a_link_begins_again(site):

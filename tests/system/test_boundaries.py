@@ -1,4 +1,8 @@
-"""What Quorra cannot know, it handles as the manual says. Each test names its page."""
+"""Cases that look alike to Quorra.
+
+Where neither a question nor a refusal could close one, its test says why, and checks what the
+manual says. Each of the others is an open bug, whose test asserts the right outcome.
+"""
 
 import contextlib
 import shutil
@@ -17,6 +21,7 @@ import xarray
 from support.browser import Browser
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, private_network, wait_until
 from support.given_values import saved, send_runs
+from support.open_bugs import is_open
 from support.studies import check_live, play, synthetic_study
 from support.viewer import page_link
 from system.test_feed_every_way import SECONDS, STUDY
@@ -46,7 +51,7 @@ def test_a_study_resumes_as_after_a_power_cut_if_all_that_it_wrote_goes_back(
 
 
 def test_a_host_that_is_off_keeps_its_old_maps_until_it_starts(make_cluster: MakeCluster) -> None:
-    """results.md, "After an edit"."""
+    """results.md, "After an edit". A host that is off hears nothing, and no file changes itself."""
     network = private_network()
     here, there = ("--host", network + "1"), ("--host", network + "2")
     fields = {"depth": {"keep_values": True}}
@@ -80,23 +85,23 @@ def write(path: Path, times: Any) -> None:
         file["depth"], file["time"] = np.ones((len(times), 6)), times
 
 
-@pytest.mark.parametrize("units", ["", "s"])
-def test_times_that_are_all_off_by_one_factor_are_refused_only_if_they_have_units(
-    tmp_path: Path, units: str
-) -> None:
+@pytest.mark.parametrize(
+    "units", [pytest.param("", marks=is_open("they are compared only in proportion")), "s"]
+)
+def test_times_that_are_all_off_by_one_factor_are_refused(tmp_path: Path, units: str) -> None:
     write(tmp_path / "out.h5", 2 * SECONDS)
     if units:
         with h5py.File(tmp_path / "out.h5", "a") as file:
             file["time"].attrs["units"] = units
     done = preview(tmp_path, "--field=depth=out.h5", study=STUDY + "[fields.depth]")
-    assert done.returncode == (2 if units else 0), done.stderr
+    assert done.returncode == 2, done.stderr
 
 
 @pytest.mark.parametrize("text, status", [("END", 0), ("STORM OVER", 2)])
 def test_a_cut_run_is_refused_only_by_a_text_that_its_stop_does_not_write(
     tmp_path: Path, text: str, status: int
 ) -> None:
-    """limits.md, "What is not protected"."""
+    """limits.md, "What is not protected". With "END", a short flood leaves the very same bytes."""
     write(tmp_path / "cut.h5", SECONDS[:2])
     solver = "cp cut.h5 out.h5; echo END >log"
     options = "--field=depth=out.h5", f"--ended=log:{text}", "--", "sh", "-c", solver
@@ -115,6 +120,9 @@ def far_down(tmp_path: Path) -> Iterator[MakeCluster]:
 
 
 def sent(cluster: Cluster) -> list[float]:
+    """By the runs that have counted."""
+    if not (cluster.dir / "maps.nc").exists():
+        return []
     values: xarray.DataArray = saved(cluster).depth_values.sortby("run")
     return [float(one.flat[0]) for one in values.values]
 
@@ -125,23 +133,36 @@ send(len(os.popen(f"/usr/bin/find {place} -name '*.dat'").readlines()))
 
 
 @pytest.mark.parametrize(
-    "place, found",
-    [('os.path.join(*[os.pardir] * 3, "RAIN".lower())', 0), ('"../../../rain"', 1)],
+    "place, right",
+    [
+        pytest.param(
+            'os.path.join(*[os.pardir] * 3, "RAIN".lower())',
+            ([], [1]),
+            marks=is_open("`find` passes over a dead end, and leaves no trace"),
+        ),
+        ('"../../../rain"', ([1],)),
+    ],
     ids=["computed", "spelt"],
 )
-def test_a_place_that_is_examined_without_a_trace_must_be_spelt(
-    far_down: MakeCluster, tmp_path: Path, place: str, found: int
+def test_a_search_of_an_unlisted_folder_finds_its_files_or_does_not_count(
+    far_down: MakeCluster, tmp_path: Path, place: str, right: tuple[list[int], ...]
 ) -> None:
     cluster = study_of(far_down, f"place = {place}{FINDS_FAR_AWAY}", count=1)
     (tmp_path / "top/rain").mkdir()
     (tmp_path / "top/rain/1.dat").write_text("1")
-    cluster.run()
-    assert sent(cluster) == [found]
+    cluster.run(check=[] not in right)
+    assert sent(cluster) in right
 
 
-@pytest.mark.parametrize("name, found", [("RAIN", 0), ("../RAIN", 1)])
-def test_a_computed_second_name_gives_tar_a_link(
-    make_cluster: MakeCluster, name: str, found: int
+@pytest.mark.parametrize(
+    "name, right",
+    [
+        pytest.param("RAIN", ([], [1]), marks=is_open("the second name is a link")),
+        ("../RAIN", ([1],)),
+    ],
+)
+def test_tar_gets_a_listed_folders_files_or_the_run_does_not_count(
+    make_cluster: MakeCluster, name: str, right: tuple[list[int], ...]
 ) -> None:
     line = f"'test -d ../rain; tar cf - ' + {name!r}.lower() + ' | tar tf - | grep dat'"
     cluster = study_of(
@@ -149,11 +170,12 @@ def test_a_computed_second_name_gives_tar_a_link(
     )
     (cluster.home / "../rain").mkdir()
     (cluster.home / "../rain/1.dat").write_text("1")
-    cluster.run()
-    assert sent(cluster) == [found]
+    cluster.run(check=[] not in right)
+    assert sent(cluster) in right
 
 
-def test_a_walk_is_taken_for_yours_while_you_are_busy_in_the_directory(
+@pytest.mark.xfail(strict=False, reason="a walk within 3 s of your own command is taken for yours")
+def test_a_run_that_misses_a_file_does_not_count_while_you_look_at_it(
     make_cluster: MakeCluster,
 ) -> None:
     cluster = study_of(make_cluster, f"{ENTRIES}{WAITS}\nsend({WALKS})", count=1)
@@ -164,8 +186,8 @@ def test_a_walk_is_taken_for_yours_while_you_are_busy_in_the_directory(
     with subprocess.Popen(line, shell=True, cwd=cluster.dir / "runs/0/1") as shell:
         with contextlib.ExitStack() as ending:
             ending.callback(shell.kill)
-            assert running.wait(TIMEOUT_S) == 0
-    assert sent(cluster) == [0]
+            running.wait(TIMEOUT_S)
+    assert sent(cluster) in ([], [1])
 
 
 RAISES_A_LEVEE_UNSEEN = """
@@ -202,13 +224,17 @@ def test_an_unseen_write_to_a_large_input_reaches_no_other_run(
     assert sent(cluster) == [9, 5]
 
 
-@pytest.mark.parametrize("tls", [False, True])
-def test_a_browser_sends_the_link_to_whoever_has_its_port_unless_there_is_tls(
-    make_cluster: MakeCluster, page: Browser, tls: bool
+@pytest.mark.parametrize(
+    "keys",
+    [pytest.param({}, marks=is_open("by default the page has no TLS")), {"tls": True}],
+    ids=["default", "tls"],
+)
+def test_a_browser_does_not_send_the_link_to_whoever_has_its_port(
+    make_cluster: MakeCluster, page: Browser, keys: dict[str, bool]
 ) -> None:
     """security.md, "The HTTP API"."""
     host = private_network() + "1"
-    cluster = make_cluster({"server": {"ranks": 1, "coordinators": 1, "tls": tls}})
+    cluster = make_cluster({"server": {"ranks": 1, "coordinators": 1, **keys}})
     link = urlsplit(page_link(cluster.up("--host", host, "--base-port", 10500)))
     cluster.down()
     wait_until(lambda: not cluster.processes(), "the servers to end")
@@ -227,4 +253,4 @@ def test_a_browser_sends_the_link_to_whoever_has_its_port_unless_there_is_tls(
         page.script("location = arguments[0]", link.geturl())
         wait_until(lambda: any(heard), "a request")
         server.shutdown()
-    assert (link.path.encode() in b"".join(heard)) == (not tls)
+    assert link.path.encode() not in b"".join(heard)

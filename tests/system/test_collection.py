@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
+from support.open_bugs import is_open
 from support.slurm import Slurm
 from system.test_counted_jobs import collected
 from system.test_work_dirs import study_of
@@ -114,3 +115,13 @@ def test_a_late_write_in_a_far_folder_among_hundreds_arrives_or_is_reported(
     is_reported = f"Run 0 counted, but something in {tmp_path / 'top'} was then used" in said
     assert (tmp_path / "top/gauges/0").exists() != is_reported
     assert not (links and is_reported)
+
+
+@is_open("the entries of a crowded folder share one dead end, which `finish` cannot open")
+def test_a_late_write_in_an_unlisted_folder_among_hundreds_is_not_lost(tmp_path: Path) -> None:
+    lines, home = "import contextlib\n" + WRITES_FAR_AWAY, tmp_path / "top/a/b/project"
+    with study_of(lambda study: Cluster(home, study), lines, count=1) as cluster:
+        for name in ["gauges", *(f"other-{number}" for number in range(300))]:
+            (tmp_path / "top" / name).mkdir()
+        cluster.run(check=False)
+    assert (tmp_path / "top/gauges/0").exists()

@@ -246,6 +246,15 @@ def test_a_longer_step_is_taken_from_a_solver_that_says_what_it_loaded(
     assert quorra.open(cluster.dir).peak_max.values.ravel().tolist() == [11, 11]
 
 
+@pytest.mark.xfail(strict=True, raises=quorra.BadInput, reason="it may have loaded a later one")
+def test_a_longer_step_after_a_kill_costs_no_checkpoint(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(STUDY | {"cells": 2}).up()
+    with resumed_after_a_short_step(cluster, ["depth"]) as run:
+        for now in range(1, 12):
+            run.send_at("depth", now, [now, now])
+    assert quorra.open(cluster.dir).peak_max.values.ravel().tolist() == [11, 11]
+
+
 @pytest.mark.parametrize(
     "call, refusal",
     [

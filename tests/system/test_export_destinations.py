@@ -10,6 +10,7 @@ import xarray
 from osgeo import gdal
 
 from support.cluster import Cluster
+from support.open_bugs import is_open
 from support.studies import play
 
 OUTLINES = ["--map", "depth_p50", "--above", "0", "--step", "0"]
@@ -60,6 +61,16 @@ def test_only_an_empty_file_or_an_earlier_export_is_replaced(
     file.write_text("")
     for _ in range(2):
         cluster.quorra("export", file, *options)
+
+
+@is_open("a CSV file with Quorra's headings is taken for an export")
+def test_an_export_that_the_user_has_edited_is_not_replaced(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.quorra("export", file := tmp_path / "a.csv")
+    file.write_text(edited := file.read_text() + "checked by hand\n")
+    cluster.quorra("export", file, check=False)
+    assert file.read_text() == edited
 
 
 def test_a_geopackage_keeps_the_layers_that_the_user_added(

@@ -1,5 +1,6 @@
 """Steps that were never written do not count, and XDMF computes only with true values."""
 
+import contextlib
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from quorra.errors import BadInput
 from quorra.feed.array_files import Hdf5, Netcdf
 from quorra.feed.output import Wanted
 from quorra.feed.xdmf import Xdmf
+from support.open_bugs import is_open
 
 STEPS, NODES = 6, 4
 
@@ -102,3 +104,20 @@ def test_a_function_keeps_infinities_and_dry_ground(
     assert values_of(xdmf(tmp_path, [item]), fill_value=-9999, dry_mark=-999) == [
         [3, np.inf, None, None]
     ]
+
+
+@is_open("nothing in the file tells such a step from a dry one, and the feed does not ask")
+@pytest.mark.parametrize("form", ["classic", "contiguous", "skipped"])
+def test_a_step_that_was_never_written_is_not_sent_as_dry(tmp_path: Path, form: str) -> None:
+    written = [0, 1, 2, 4, 5] if form == "skipped" else [0, 1, 2]
+    with h5py.File(tmp_path / "out.h5", "w") as file:
+        chunks = (1, NODES) if form == "skipped" else None
+        file.create_dataset("H", (STEPS, NODES), "f4", chunks=chunks)[written] = np.ones(
+            (len(written), NODES)
+        )
+    with netCDF4.Dataset(tmp_path / "out.nc", "w", format="NETCDF3_CLASSIC") as file:
+        file.createDimension("time", STEPS), file.createDimension("node", NODES)
+        file.createVariable("H", "f4", ("time", "node"))[written] = 1
+    output = Netcdf(tmp_path / "out.nc", "") if form == "classic" else Hdf5(tmp_path / "out.h5", "")
+    with contextlib.suppress(BadInput):
+        assert values_of(output) == [[1] * NODES] * 3

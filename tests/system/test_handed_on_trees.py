@@ -1,8 +1,11 @@
 """Nothing that one attempt leaves in its tree reaches the run to which that is handed on."""
 
+import contextlib
 import os
+import socket
 import subprocess
 import sys
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -160,4 +163,32 @@ send(open("case/deck").read() != "k\\n")
         mark.rename(f"{mark}.go")
     assert running.wait(TIMEOUT_S) == 0, said(cluster)
     assert shell and shell.communicate()
+    assert_all_saw_the_same(cluster, 4)
+
+
+@pytest.mark.xfail(strict=False, reason="a directory is reused, though somebody may still be in it")
+def test_nor_does_a_shell_on_another_machine(make_cluster: MakeCluster) -> None:
+    """A descriptor that waits in a socket stands for it, since no process shows that either."""
+    lines = """
+(home.parent / f"rain-{run}").touch()
+while not (home.parent / f"rain-{run}.go").exists():
+    time.sleep(0.05)
+send(open("case/deck").read() != "k\\n")
+"""
+    cluster = study_with(make_cluster, lines, count=4)
+    running, (there, here) = cluster.start_run(), socket.socketpair()
+    for turn in range(4):
+        (mark,) = wait_until(lambda: list(cluster.home.parent.glob("rain-?")), "the next run")
+        if turn == 0:
+            place = os.open(cluster.dir / "runs" / mark.name[-1] / "1/case", os.O_DIRECTORY)
+        else:
+            (place,) = socket.recv_fds(here, 1, 1)[1]
+            with contextlib.suppress(FileNotFoundError):
+                Path(f"/proc/self/fd/{place}/deck").write_text("9\n")
+        socket.send_fds(there, [b"."], [place])
+        os.close(place)
+        mark.rename(f"{mark}.go")
+    there.close()
+    here.close()
+    assert running.wait(TIMEOUT_S) == 0, said(cluster)
     assert_all_saw_the_same(cluster, 4)

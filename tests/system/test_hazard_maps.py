@@ -13,6 +13,7 @@ from support.cluster import TIMEOUT_S, Cluster, MakeCluster
 from support.exports import export
 from support.given_values import ONE_RANK, WAITING_ECHO, csv, saved, send_runs
 from support.hazard import DEPTH, RATES, RUNS, VALUES, check_maps, hazard_study, level, percentile
+from support.open_bugs import is_open
 
 
 @pytest.mark.parametrize("precision", ["float32", "float64"])
@@ -167,7 +168,8 @@ def test_no_solver_is_given_a_column_that_may_change(make_cluster: MakeCluster) 
     assert "a template uses {rate}" in cluster.run(check=False).stderr
 
 
-def test_an_edit_of_a_column_that_a_solver_read_for_itself_only_reweights(
+@is_open("only the scripts of launched solvers are searched for the table's name")
+def test_an_edit_of_a_rate_that_a_solver_started_by_hand_has_used_is_refused(
     make_cluster: MakeCluster,
 ) -> None:
     table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
@@ -177,9 +179,9 @@ def test_an_edit_of_a_column_that_a_solver_read_for_itself_only_reweights(
     with quorra.attach(np.arange(1000), dir=cluster.up().dir, run=0) as run:
         run.send("depth", 0, np.full(1000, np.loadtxt(events, delimiter=",", skiprows=1)[0, 1]))
     events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
-    cluster.quorra("reweight", cluster.study_file)
+    cluster.quorra("reweight", cluster.study_file, check=False)
     with quorra.open(cluster.dir) as maps:
-        assert (maps.depth_max == 0.5).all() and maps.run_weight.values.tolist() == [0.7]
+        assert (maps.depth_max == 0.5).all() and maps.run_weight.values.tolist() == [0.5]
 
 
 SENDS_ITS_RATE = """

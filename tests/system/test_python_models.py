@@ -1,5 +1,6 @@
 """`Study.map` sees every change of its function and of what that uses, or refuses."""
 
+import contextlib
 import functools
 import re
 import sqlite3
@@ -18,6 +19,7 @@ from quorra._command import run_program
 from quorra._digests import model_of
 from quorra._labels import check_labels
 from quorra._samples import Samples, Table
+from support.open_bugs import is_open
 from system.test_import import in_a_folder  # noqa: F401
 from system.test_python_study import pool
 
@@ -111,6 +113,20 @@ def test_scratch_space_is_no_change_but_what_has_no_digest_is_asked_about() -> N
         with pytest.raises(quorra.BadInput, match="cannot tell whether .*Connection"):
             study.map(looked_up, [[4.0]])
         assert sorted(study.maps.depth_values[:, 0, 1].values) == [1, 2, 3]
+
+
+@is_open("the files that the function opens are not compared")
+def test_a_map_does_not_mix_two_versions_of_a_file_that_the_function_opens() -> None:
+    def flood(x: Any) -> Any:
+        return np.full(2, np.loadtxt("roughness.txt"))
+
+    with quorra.Study("study", **KEYS) as study:
+        Path("roughness.txt").write_text("1")
+        study.map(flood, [[1.0]])
+        Path("roughness.txt").write_text("2")
+        with contextlib.suppress(quorra.BadInput):
+            study.map(flood, [[2.0]])
+        assert study.maps.depth_max.max() == 1
 
 
 SETTINGS = {"factor": 1}

@@ -12,6 +12,7 @@ import pytest
 import quorra
 from support.backups import copy_while_it_runs
 from support.cluster import Cluster, MakeCluster, private_network, wait_until
+from support.open_bugs import is_open
 from support.solvers import attempts_at
 
 CELLS, STEPS, PORT = 50_000, 2, 7000
@@ -155,3 +156,16 @@ def test_a_run_gets_its_parameters_through_a_relay_and_from_a_copy(
         assert repr(run.parameters) == repr({"inflow": 2.0, "gates": 3, "name": "Bø"})
         for step in range(STEPS):
             send(run, step)
+
+
+@is_open("`fully_replicated` does not count relays")
+def test_a_study_that_needs_one_hosts_relay_is_not_called_safe(make_cluster: MakeCluster) -> None:
+    hosts = [private_network() + "1" for _ in range(3)]
+    server = {"ranks": 3, "threads": 1, "relay_address": f"{hosts[1]}:{PORT}"}
+    cluster = make_cluster(STUDY | {"server": server})
+    cluster.up("--host", hosts[0], "--hosts", ",".join(hosts), "--remote-shell", "sh -c")
+    count_a_run(cluster)
+    status = cluster.wait_for(
+        lambda now: now["fully_replicated"] or "relay" in str(now["weakness"]), "copies"
+    )
+    assert "relay" in str(status["weakness"])

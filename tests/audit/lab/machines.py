@@ -301,6 +301,15 @@ def blackout(lab, disk="same"):
     reboot(lab, lab.hosts)
 
 
+def first_host_stays_off(lab: Lab) -> None:
+    """The power fails everywhere, and all hosts but the first return with their own disks."""
+    lab.healthy()
+    power_all_off(lab)
+    lab.hosts.pop(0)
+    reboot(lab, lab.hosts)
+    lab.goes_on("a power cut")
+
+
 def launchers_host_loses_power(lab):
     """With a shared directory, every host does."""
     client, solvers = lab.client, lab.solvers()

@@ -1,6 +1,7 @@
 // Spares help a small study to vote and never get in its way, and no host is needed for a quorum.
 #include <gmock/gmock.h>
 
+#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -98,6 +99,19 @@ TEST(ChoiceOfVoters, HostWithHalfOfTheRanksOrMoreIsNotNeeded) {
       study.complete_runs(2, 4);
     }
   }
+}
+
+TEST(ChoiceOfVoters, FourHostsGoOnIfTheLargestDoesNotReturnFromAPowerCut) {
+  known_issue("two of the hosts have a majority of the votes", "a run after the power cut", [] {
+    SimulatedStudy study({.ranks = 5, .ranks_on_first_host = 2, .shards = 10});
+    study.complete_runs(0, 2);
+    study.await("all to be well", [&] { return study.status().fully_replicated; });
+    study.cut_all_power();
+    study.start_all();
+    unplug(study, study.ranks[0].host());
+    const Solver& next = study.launch(2);
+    study.await("a run after the power cut", [&] { return next.counted(); });
+  });
 }
 
 // The audit met this. Copying is slow here, so the host is still without shards.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/gap_watch.h"
+#include "sim/known_issue.h"
 #include "sim/shed_watch.h"
 
 namespace quorra::simulated {
@@ -191,6 +192,17 @@ TEST_F(Outage, TheStatusSaysWhyARunThatCannotBeSentAgainWaits) {
   delay_copies({});
   expect_every_run();
   EXPECT_THAT(study.complaint(), IsEmpty());
+}
+
+TEST_F(Outage, ARunThatCannotBeSentAgainDoesNotWaitForTheRepair) {
+  known_issue("nobody can hand off an unbuffered run's values", "the large run", [&] {
+    delay_copies(60s);
+    study.ranks[1].cut_power();
+    launch(10, 1s);
+    const Solver& big = study.launch(RunId(study.solvers.size()), {.unbuffered = true});
+    study.await(
+        "the large run", [&] { return big.counted(); }, 10s);
+  });
 }
 
 // No load shows progress before it ends, which is after the first deadline.
