@@ -195,7 +195,7 @@ def test_a_study_moved_aside_as_it_runs_leaves_its_successor_alone(
     study, aside = make_cluster().up(), make_cluster()
     play(study, [0, 1])
     study.dir.rename(aside.dir)
-    play(study.up(), [2])
+    play(study.up("--allow-new"), [2])
     assert_holds(aside, [0, 1])
     aside.down()
     study.down()
