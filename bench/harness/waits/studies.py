@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import tempfile
 from pathlib import Path
 from typing import Any, Iterator, Mapping, NamedTuple
 
@@ -50,6 +51,8 @@ class TimedStudy(Cluster):
             home, {"cells": shape.cells, "steps": shape.steps, "mesh": mesh, **changes}
         )
         self.dir = home.with_name(home.name + "-study")  # or the launcher would copy it
+        # An earlier study may have had this path, and Quorra would ask what became of it.
+        self.environment["XDG_STATE_HOME"] = tempfile.mkdtemp(prefix="notes-", dir=home.parent)
         self.shape = shape
         self.sent: dict[int, Array] = {}  # by run, at the checked cells
 

@@ -272,6 +272,7 @@ class Collector::Removal {
   // but neither call can harm a folder that is in its place already.
   void take_out_of_tree() const {
     if (inner_.empty() || !fs::is_directory(fs::symlink_status(reach_name(inner_)))) return;
+    make_unsynced_folder(work_dir_.parent_path());  // which may have been cleaned away
     ::unlink(reach_name(work_dir_).c_str());
     open_to_owner(inner_);
     if (::rename(reach(inner_).c_str(), reach_name(work_dir_).c_str()) != 0 && is_taken(inner_) &&
