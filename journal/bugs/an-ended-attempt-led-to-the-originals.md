@@ -12,3 +12,6 @@ one that Slurm started after `sbatch` had timed out, one on a node that was take
 **Cost.** An ended attempt's folder no longer shows its unchanged inputs. `quorra replay` does.
 
 **Test.** `test_no_ended_attempt_leads_to_an_original`, in `tests/system/test_what_runs_leave.py`.
+
+A later test found one more such link. A job whose scripts do not mention git has `.git` as a link to the user's repository, and a failed attempt and a replay kept it.
+A `git checkout` there would have moved the user's own branch. The collector now removes that link, as `test_neither_a_replay_nor_a_failed_attempt_leads_to_the_users_repository` shows.

@@ -125,3 +125,11 @@ def test_a_late_write_in_an_unlisted_folder_among_hundreds_is_not_lost(tmp_path:
             (tmp_path / "top" / name).mkdir()
         cluster.run(check=False)
     assert (tmp_path / "top/gauges/0").exists()
+
+
+def test_a_socket_or_a_pipe_that_a_run_leaves_is_no_result(make_cluster: MakeCluster) -> None:
+    lines = "import socket\nsocket.socket(socket.AF_UNIX).bind('case/socket')\n"
+    cluster = study_of(make_cluster, lines + "os.mkfifo('case/pipe')\n" + WRITES + "send(run)")
+    cluster.run()
+    assert collected(cluster) == ["whole"] * 2
+    assert not {"socket", "pipe"} & set(os.listdir(cluster.home / "case"))

@@ -2,11 +2,12 @@
 
 import shutil
 import sys
+from pathlib import Path
 from typing import Any
 
 import pytest
 
-from support.cluster import Cluster, MakeCluster
+from support.cluster import Cluster, MakeCluster, wait_until
 from support.given_values import ONE_RANK, saved
 
 # Three jobs send one step each, which is the first number of what `read` gives.
@@ -252,3 +253,97 @@ def test_a_job_may_clear_away_logs_and_make_a_read_only_folder(make_cluster: Mak
         "if step == 0: os.mkdir('tables'); edit('tables/a', '12'); os.chmod('tables', 0o555)"
     )
     assert_whole(study_of(make_cluster, prepare, "first_in('tables/a')", continued_inputs="kept"))
+
+
+RAIN = "first_in('../outside/' + 'RAIN'.lower())"
+
+
+def study_with_edited_rain(make_cluster: MakeCluster, prepare: str, read: str) -> Cluster:
+    """Nothing names that file. Run 0 has counted before the edit, and run 1 has yet to begin."""
+    cluster = study_of(make_cluster, prepare, read, command=[sys.executable, "solver.py"])
+    with open(cluster.home / "solver.py", "a") as script:
+        script.write("first_in('../outside/deck')\n")
+    cluster.revise({"runs": {"max_attempts": 3}})
+    (cluster.home / "../outside/rain").write_text("12")
+    cluster.run()
+    (cluster.home / "../outside/rain").write_text("50")
+    cluster.revise({"runs": {"count": 2}})
+    return cluster
+
+
+def assert_refuses_the_rain(cluster: Cluster) -> None:
+    done = cluster.run(check=False)
+    said = " ".join((done.stdout + done.stderr).split())
+    assert done.returncode != 0 and "outside/rain was changed" in said
+    assert "1 of 2 runs counted" in said
+
+
+def test_an_edited_input_is_noticed_if_only_the_last_job_reads_it(
+    make_cluster: MakeCluster,
+) -> None:
+    read = f"{RAIN} if step == 2 else 12"
+    assert_refuses_the_rain(study_with_edited_rain(make_cluster, "", read))
+
+
+SPINS_UP = f"""
+if not (state := checkpoint.with_name("state")).exists():
+    state.write_text(str({RAIN}))
+    if (os.environ["QUORRA_RUN"], attempt) == ("1", 1):
+        os.system("mkdir $WAITS; while [ -d $WAITS ]; do sleep 0.1; done")
+    sys.exit(75)
+"""
+
+
+def test_so_is_one_that_a_job_read_before_its_launcher_was_killed(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = study_with_edited_rain(make_cluster, SPINS_UP, "first_in(state)")
+    cluster.environment["WAITS"] = str(waits := tmp_path / "waits")
+    cluster.start_run()
+    wait_until(waits.exists, "the first job's checkpoint")
+    cluster.kill_everything()
+    waits.rmdir()
+    assert_refuses_the_rain(cluster)
+
+
+def test_a_template_that_is_a_python_module_has_each_jobs_values(make_cluster: MakeCluster) -> None:
+    prepare = "sys.dont_write_bytecode = False\nfrom form import job"
+    cluster = study_of(make_cluster, prepare, "12 * (job.ATTEMPT == attempt)")
+    (cluster.home / "form/job.py").write_text("ATTEMPT = {attempt}")
+    assert_whole(cluster)
+
+
+def test_fresh_inputs_have_the_hard_links_that_the_last_job_broke(
+    make_cluster: MakeCluster,
+) -> None:
+    prepare = "Path('case/deck').write_text('12') if step else os.remove('case/deck')"
+    read = "first_in('case/twin') if step else 12"
+    cluster = study_of(make_cluster, prepare, read, continued_inputs="fresh")
+    (cluster.home / "case/twin").hardlink_to(cluster.home / "case/deck")
+    assert_whole(cluster)
+
+
+def stopped_after_one_job(make_cluster: MakeCluster, read: str) -> Cluster:
+    cluster = study_of(make_cluster, "edit('made', '')", read)
+    assert "continued_inputs" in cluster.run(check=False).stderr
+    cluster.revise({"runs": {"continued_inputs": "fresh"}})
+    return cluster
+
+
+@pytest.mark.xfail(strict=True, reason="the run's tree has the project's old path")
+def test_a_run_keeps_its_checkpoint_if_the_project_is_renamed(make_cluster: MakeCluster) -> None:
+    cluster = stopped_after_one_job(make_cluster, "12 if attempt == step + 1 or step else 1")
+    cluster.home = cluster.home.rename(cluster.home.with_name("renamed"))
+    cluster.dir, cluster.study_file = cluster.home / "study", cluster.home / "study.toml"
+    cluster.run()
+    assert saved(cluster)["depth_max"].values[:, 0].tolist() == [12] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="only edited files are renewed in a run's tree")
+def test_a_later_job_lacks_an_input_that_was_removed_from_the_same_model(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = stopped_after_one_job(make_cluster, "1 if os.path.exists('case/wet') else 12")
+    (cluster.home / "case/wet").unlink()
+    cluster.run("--same-model")
+    assert saved(cluster)["depth_max"].values[1:, 0].tolist() == [12] * 2

@@ -236,3 +236,19 @@ print(run.parameters)
     cluster.quorra("replay", 1, "--into", into)
     inflow = quorra.open(cluster.dir).parameter_inflow.sel(run=1).item()
     assert str({"inflow": inflow}) in (into / "solver.log").read_text()
+
+
+def test_neither_a_replay_nor_a_failed_attempt_leads_to_the_users_repository(
+    make_cluster: MakeCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    script = "import os\nprint(os.path.exists('.git/HEAD'))\nraise SystemExit(1)"
+    cluster = small_study(make_cluster, script, sys.executable, "solver.py", max_attempts=1)
+    (cluster.home / ".git").mkdir()
+    (cluster.home / ".git/HEAD").write_text("ref: refs/heads/main\n")
+    cluster.run(check=False)
+    into = tmp_path_factory.mktemp("replays") / "one"
+    cluster.quorra("replay", "0", "--into", into, check=False)
+    for folder in cluster.dir / "runs/0/1", into:
+        assert "True" in (folder / "solver.log").read_text()
+        assert not (folder / ".git/HEAD").exists()
+    assert (cluster.home / ".git/HEAD").exists()

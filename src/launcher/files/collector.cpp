@@ -55,12 +55,18 @@ bool is_unwritten(const fs::path& work_dir, const fs::path& copy, const Placed& 
           study::is_as_opened(work_dir, copy, placed.original));
 }
 
-// All but the inputs that the run was given: dead ends, their canaries, and the folders they are
-// in.
+bool is_a_repository(const Placed& one) {
+  return one.kind == Placed::Kind::kLink && fs::path(one.path).filename() == ".git";
+}
+
+// All but the inputs that the run was given: dead ends, their canaries, repositories, and the
+// folders they are in.
 std::vector<Placed> without_inputs(std::vector<Placed> placed) {
   std::set<fs::path> wanted;
   for (const Placed& one : placed) {
-    if (one.kind != Placed::Kind::kDeadEnd && !one.path.ends_with(study::kCanary)) continue;
+    if (one.kind != Placed::Kind::kDeadEnd && !one.path.ends_with(study::kCanary) &&
+        !is_a_repository(one))
+      continue;
     for (fs::path path = one.path; !path.empty() && wanted.insert(path).second;)
       path = path.parent_path();
   }
@@ -89,6 +95,9 @@ void remove_unchanged(const fs::path& work_dir, const std::vector<Placed>& place
     } else if (one.kind == Kind::kDeadEnd) {
       if (!fs::is_regular_file(status) || is_unwritten(work_dir, at(one), one))
         fs::remove(at(one), gone);  // a folder, only if empty
+    } else if (is_a_repository(one)) {
+      // The user's own, which a later git command here would change.
+      if (fs::read_symlink(at(one), gone) == one.original) ::unlink(at(one).c_str());
     } else if (one.kind == Kind::kFile && fs::is_regular_file(status) &&
                study::FileState::of(at(one)) == one.state) {
       ::unlink(at(one).c_str());
@@ -335,6 +344,8 @@ class Collector::Removal {
         ::unlink(reach(path).c_str());
       } else if (placed) {
         note_change(*placed, placed->original);
+      } else if (type == fs::file_type::fifo || type == fs::file_type::socket) {
+        ::unlink(reach(path).c_str());  // it holds nothing, and could not be synced or copied
       } else if (held_ && type == fs::file_type::regular && held_->covers(path)) {
         keep(folder / name, original / name, "whatever was writing it may not have finished it");
       } else {

@@ -50,12 +50,14 @@ study::UncopiedInputs WorkDirs::uncopied_inputs_of(JobId id) const try {
 }
 
 // Its launcher may have ended before it could look. Only the job's own tripwires are believed,
-// since anybody may have been through its tree meanwhile.
+// since anybody may have been through its tree meanwhile. But an edited copy has none.
 bool WorkDirs::has_missed_an_input(JobId id) {
   const std::vector<study::DeadEnd> dead_ends = uncopied_inputs_of(id).dead_ends;
   study::record_tripped(work_dir(id), dead_ends);
   const auto was_tried = [&](const study::DeadEnd& one) {
-    return one.use(work_dir(id)) == study::DeadEnd::Use::kByTheJob;
+    using Use = study::DeadEnd::Use;
+    const Use use = one.use(work_dir(id));
+    return one.kind == study::DeadEnd::Kind::kEdited ? use != Use::kNone : use == Use::kByTheJob;
   };
   return std::ranges::any_of(dead_ends, was_tried) && changed_input(id);
 }

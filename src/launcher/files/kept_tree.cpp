@@ -111,6 +111,7 @@ bool KeptTree::is_untouched(const Given& given) const {
   const fs::path path = at(placed.path);
   if (placed.kind != Kind::kFile) return digest_of_given(path) == given.digest;
   return type_of(path) == fs::file_type::regular &&
+         fs::hard_link_count(reach(path)) >= given.names &&
          (have_same_bytes(path, placed.original) ||
           (FileState::of(placed.original) != given.source && FileState::of(path) == placed.state));
 }
@@ -262,7 +263,9 @@ void KeptTree::refill(const std::string& spot, const fs::path& draft) {
       old->second.placed.kind != Kind::kTemplate || !is_untouched(old->second))
     return remove_file(draft);
   fs::permissions(reach(draft), fs::status(reach(at(spot))).permissions());
-  fs::last_write_time(reach(draft), fs::last_write_time(reach(at(spot))));
+  // With the same time and size, Python would read only the last job's compiled form.
+  const std::chrono::seconds earlier(spot.ends_with(".py") ? 2 : 0);
+  fs::last_write_time(reach(draft), fs::last_write_time(reach(at(spot))) - earlier);
   sync_path(draft);
   fs::rename(reach(draft), reach(at(spot)));
   old->second.digest = digest;
@@ -271,7 +274,8 @@ void KeptTree::refill(const std::string& spot, const fs::path& draft) {
 
 // A checkpoint outlasts a power cut, so the inputs that go with it must too.
 void KeptTree::record(std::vector<Placed>& placed, const fs::path& restart_dir,
-                      const std::set<std::string>& missed) {
+                      const std::set<std::string>& missed,
+                      const std::vector<study::DeadEnd>& watched) {
   std::map<std::string, Given> earlier = std::exchange(given_, {});
   for (Placed& one : placed) {
     const std::string spot = spot_of(one);
@@ -286,6 +290,7 @@ void KeptTree::record(std::vector<Placed>& placed, const fs::path& restart_dir,
       continue;
     } else if (one.kind == Kind::kFile) {
       given.source = FileState::of(one.original).value_or(FileState());
+      if (is_taken(at(spot))) given.names = fs::hard_link_count(reach(at(spot)));
     }
     if (one.kind != Kind::kFile && one.kind != Kind::kDeadEnd && !left_.contains(spot))
       given.digest = digest_of_given(at(spot));
@@ -302,6 +307,10 @@ void KeptTree::record(std::vector<Placed>& placed, const fs::path& restart_dir,
   note_.restart_dir = restart_dir.filename();
   note_.half_made.clear();
   note_.missed.assign(missed.begin(), missed.end());
+  note_.edited = watched;
+  std::erase_if(note_.edited, [](const study::DeadEnd& one) {
+    return one.kind != study::DeadEnd::Kind::kEdited;
+  });
   save();
 }
 

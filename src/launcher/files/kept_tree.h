@@ -26,6 +26,8 @@ class KeptTree {
   const std::filesystem::path& top() const { return top_; }
   const std::string& home() const { return note_.home; }
   const std::vector<std::string>& missed() const { return note_.missed; }
+  // The copies that its last job was given in another version than the model's.
+  const std::vector<study::DeadEnd>& edited() const { return note_.edited; }
   // Whether it is still there, and its files go with the checkpoint in this folder.
   bool goes_with(const std::filesystem::path& restart_dir) const;
   // With the study's directory.
@@ -48,12 +50,12 @@ class KeptTree {
   // edited, unless that is among `unapproved`.
   std::map<std::string, bool> make_way(const std::vector<Placed>& wanted,
                                        const std::set<std::string>& unapproved);
-  // An untouched template takes the bytes of `draft`, and keeps its time. The draft is used up.
+  // An untouched template takes the bytes of `draft`, and gets no newer. The draft is used up.
   void refill(const std::string& spot, const std::filesystem::path& draft);
 
   // Before any job starts. Afterwards `placed` has all that any of the run's jobs was given.
   void record(std::vector<Placed>& placed, const std::filesystem::path& restart_dir,
-              const std::set<std::string>& missed);
+              const std::set<std::string>& missed, const std::vector<study::DeadEnd>& watched);
   // The run will not go on in it. It is left like the tree of any attempt that has failed.
   void abandon(TreeStock& stock) const;
 
@@ -62,7 +64,8 @@ class KeptTree {
     Placed placed;            // with a spot for its path
     study::FileState source;  // of a copy's original
     uint64_t digest = 0;      // of a template's bytes, or a link's text
-    QUORRA_FIELDS(placed, source, digest)
+    uint64_t names = 0;       // how many hard links a copy had
+    QUORRA_FIELDS(placed, source, digest, names)
   };
   struct Note {
     uint32_t first = 0, last = 0;  // the attempts that have worked at this path
@@ -70,7 +73,8 @@ class KeptTree {
     std::vector<Given> given;
     std::vector<std::string> half_made;  // spots
     std::vector<std::string> missed;     // see TreeMemory
-    QUORRA_FIELDS(first, last, top, home, restart_dir, given, half_made, missed)
+    std::vector<study::DeadEnd> edited;
+    QUORRA_FIELDS(first, last, top, home, restart_dir, given, half_made, missed, edited)
   };
   KeptTree(std::filesystem::path run_dir, Note note);
   void save();

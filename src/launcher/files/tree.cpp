@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "launcher/files/command_inputs.h"
+#include "launcher/files/safe_moves.h"
 #include "launcher/files/short_names.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -68,6 +69,7 @@ class Maker {
     for (const auto& [placed, spot] : copies_) {
       if (!is_left(spot)) note_copy(tree_.placed[placed], spot);
     }
+    if (site_.kept) watch_earlier_copies();
     return std::move(tree_);
   }
 
@@ -320,6 +322,18 @@ class Maker {
     tree_.uncopied.dead_ends.push_back(
         {from_work_dir(spot), copy.original, study::DeadEnd::Kind::kEdited});
     tree_.uncopied.dead_ends.back().watch(at(home_));
+  }
+
+  // A later job may be the first to open one, unless the model has come to have those bytes.
+  void watch_earlier_copies() {
+    std::vector<study::DeadEnd>& watched = tree_.uncopied.dead_ends;
+    for (const study::DeadEnd& one : site_.kept->edited()) {
+      const fs::path copy = at(home_) / one.path;
+      if (std::ranges::count(watched, one.path, &study::DeadEnd::path) > 0 || !is_taken(copy) ||
+          (!site_.changes.contains(one.original) && have_same_bytes(copy, one.original)))
+        continue;
+      watched.emplace_back(one).watch(at(home_));
+    }
   }
 
   const TreePlan& plan_;

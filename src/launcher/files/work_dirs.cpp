@@ -403,7 +403,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   }
   if (restarts_) {
     if (!kept) kept.emplace(work_dir(id), short_names.of(home));
-    kept->record(tree.placed, values.at("restart_dir"), missed);
+    kept->record(tree.placed, values.at("restart_dir"), missed, tree.uncopied.dead_ends);
     const fs::path presence = presence_of(work_dir(id));
     if (!make_folder(presence)) throw FileError("create", presence, errno);
     spec.environment[kPresenceVariable] = presence.lexically_relative(spec.work_dir);
