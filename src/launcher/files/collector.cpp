@@ -135,6 +135,8 @@ void note_earlier_tree(const fs::path& work_dir, uint32_t attempt) {
   replace_file(note_of_tree(work_dir), std::to_string(attempt));
 }
 
+void forget_earlier_tree(const fs::path& work_dir) { remove_file(note_of_tree(work_dir)); }
+
 fs::path tree_of(const fs::path& work_dir) {
   return (work_dir / side_mirror_of(work_dir)).lexically_normal();
 }

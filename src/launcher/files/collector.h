@@ -118,7 +118,8 @@ class Collector {
 std::filesystem::path side_mirror_of(const std::filesystem::path& work_dir);
 // The attempt works in the tree that was made for this earlier one of its run.
 void note_earlier_tree(const std::filesystem::path& work_dir, uint32_t attempt);
-// Where that way leads. All three throw FileError.
+void forget_earlier_tree(const std::filesystem::path& work_dir);
+// Where that way leads. All these throw FileError.
 std::filesystem::path tree_of(const std::filesystem::path& work_dir);
 
 }  // namespace quorra::launcher

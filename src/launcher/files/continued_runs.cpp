@@ -93,6 +93,8 @@ std::optional<KeptTree> WorkDirs::tree_to_continue(JobId id, const std::string& 
     return std::nullopt;
   };
   if (!holds_a_checkpoint(restart_dir)) return begin_afresh("");
+  if (kept && kept->last_attempt() >= id.attempt)
+    return begin_afresh("its files are newer than the study's ledger");
   if (const std::string why = objection_to(kept, id.run, restart_dir, needs_copies); !why.empty())
     return begin_afresh(why);
   const JobId last = {id.run, kept->last_attempt()};

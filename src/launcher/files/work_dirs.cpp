@@ -190,6 +190,7 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
 
 void WorkDirs::make_room(JobId id) {
   const fs::path link = work_dir(id);
+  if (restarts_) forget_earlier_tree(link);  // a restored ledger may give a number again
   for (const fs::path& folder : {link, tree_of(id)}) {
     if (!make_unsynced_folder(folder.parent_path()))
       throw fs::filesystem_error("cannot create", folder, {errno, std::generic_category()});

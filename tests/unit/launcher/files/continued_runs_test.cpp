@@ -101,6 +101,21 @@ TEST_F(ContinuedRunsTest, SoDoesOneWhoseDirectoryHasGone) {
   EXPECT_FALSE(holds_a_checkpoint(restart_dir_of(next_job())));
 }
 
+TEST_F(ContinuedRunsTest, ARunWhoseNumbersAreGivenAgainAfterARestoreBeginsAgainOnlyOnce) {
+  for (int job = 0; job < 3; ++job) make_progress(next_job());
+  attempt_ = 1;
+  const JobSpec again = next_job();
+  EXPECT_EQ(read_file(again.work_dir / "terrain"), "100");
+  EXPECT_FALSE(holds_a_checkpoint(restart_dir_of(again)));
+  make_progress(again);
+  for (int job = 0; job < 2; ++job) {
+    const JobSpec later = next_job();
+    EXPECT_EQ(later.work_dir, again.work_dir);
+    EXPECT_EQ(read_file(later.work_dir / "terrain"), "60");
+    EXPECT_EQ(read_file(restart_dir_of(later) / "days"), "1");
+  }
+}
+
 TEST_F(ContinuedRunsTest, ANewLauncherGivesALaterJobThePlacesThatItsRunHadMissed) {
   for (const auto rule : {study::ContinuedInputs::kKept, study::ContinuedInputs::kFresh}) {
     study_.runs.continued_inputs = rule;
