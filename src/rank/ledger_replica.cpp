@@ -16,9 +16,10 @@ struct Synced {
   QUORRA_FIELDS(promise, head)
 };
 
-Bytes with_checksum(const Synced& synced) {
+// The seed tells whether that process was sure.
+Bytes with_checksum(const Synced& synced, bool is_sure) {
   Bytes bytes = encode(synced);
-  Encoder(bytes).put(checksum(bytes));
+  Encoder(bytes).put(checksum(bytes, is_sure ? 0 : 1));
   return bytes;
 }
 
@@ -38,6 +39,8 @@ LedgerReplica::LedgerReplica(RankContext& context)
       synced_promise_(promised_),
       early_promises_(file_.recovered_promises()),
       persisted_(context.ledger.head()) {
+  // Or a rank that keeps restarting before it has caught up would fill the disk with ledgers.
+  if (persisted_.index > 0 && has_all_in_keepsake(false)) file_.remove_last_set_aside();
   update_keepsake();
   // Before any record can take its room.
   context.space.note_ledger_bytes(file_.bytes());
@@ -48,21 +51,21 @@ LedgerReplica::LedgerReplica(RankContext& context)
   }
 }
 
-bool LedgerReplica::has_all_in_keepsake() const {
+bool LedgerReplica::has_all_in_keepsake(bool of_a_sure_process) const {
   const ByteView keepsake = context_.config.keepsake;
   if (keepsake.empty()) return false;
   const auto synced = Decoder(keepsake).next<Synced>();
-  const Bytes sound = with_checksum(synced);
+  const Bytes sound = with_checksum(synced, of_a_sure_process);
   return std::ranges::equal(sound, keepsake.first(sound.size())) &&
          synced.promise <= synced_promise_ && context_.ledger.extends(synced.head);
 }
 
-// A process that is not sure leaves nothing, since it may go on to make promises of its own.
+// A process that is not sure vouches only for what is in a file that it has made itself.
 void LedgerReplica::update_keepsake() const {
   const MutableBytes keepsake = context_.config.keepsake;
   std::ranges::fill(keepsake, std::byte{0});
-  if (!remembers_ || keepsake.empty()) return;
-  const Bytes bytes = with_checksum({synced_promise_, persisted_});
+  if (keepsake.empty() || (!remembers_ && file_.is_inherited())) return;
+  const Bytes bytes = with_checksum({synced_promise_, persisted_}, remembers_);
   QUORRA_CHECK(bytes.size() <= keepsake.size());
   std::ranges::copy(bytes, keepsake.begin());
 }

@@ -43,7 +43,7 @@ class LedgerReplica {
 
  private:
   void write_if_behind();
-  bool has_all_in_keepsake() const;
+  bool has_all_in_keepsake(bool of_a_sure_process) const;
   void update_keepsake() const;
 
   RankContext& context_;
@@ -52,7 +52,7 @@ class LedgerReplica {
   Term synced_promise_;
   std::vector<Term> early_promises_;
   protocol::Head persisted_;
-  bool remembers_ = has_all_in_keepsake();
+  bool remembers_ = has_all_in_keepsake(true);
   bool busy_ = false;
   uint64_t refusals_ = 0;  // in a row
   Time retry_at_;

@@ -259,7 +259,8 @@ bool LedgerFile::take_back(uint64_t study_id, const RankName& rank, protocol::Le
 void LedgerFile::name_the_draft() {
   if (inherited_ && !(inherited_->seemed_missing && disk_.create_new(kName))) {
     disk_.rename(kName, inherited_->aside_name);
-    aside_[inherited_->aside_name] = inherited_->sound_bytes;
+    last_aside_ = inherited_->aside_name;
+    aside_[last_aside_] = inherited_->sound_bytes;
     inherited_.reset();
     disk_.sync_names();
   }
@@ -374,6 +375,14 @@ void LedgerFile::remove_set_aside() {
   may_need_aside_ = false;
   if (any) disk_.sync_names();
   keep_room();
+}
+
+void LedgerFile::remove_last_set_aside() try {
+  if (!file_ || last_aside_.empty()) return;
+  disk_.remove(last_aside_);
+  aside_.erase(last_aside_);
+} catch (const DiskError& error) {
+  spdlog::warn(error.what());  // it goes with the others
 }
 
 void LedgerFile::check_owner(Disk& disk, uint64_t study_id, const RankName& rank) try {

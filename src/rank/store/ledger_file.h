@@ -69,6 +69,10 @@ class LedgerFile {
   void check_present() const;
   // For when the present file is known to lack nothing that the earlier ones had.
   void remove_set_aside();
+  // Likewise, but only of the one that this start has set aside, if it has.
+  void remove_last_set_aside();
+  // Whether no file of this process has yet taken the place of the one that it found.
+  bool is_inherited() const { return inherited_.has_value(); }
   bool may_need_set_aside() const { return may_need_aside_; }
   // Rereads it from the medium, and throws DiskError if it is damaged.
   void scrub() const;
@@ -108,6 +112,7 @@ class LedgerFile {
   };
   std::optional<Inherited> inherited_;
   std::map<std::string, size_t> aside_;  // with how many bytes of each could be read
+  std::string last_aside_;
   bool may_need_aside_ = true;
   std::vector<Term> recovered_promises_;
 };

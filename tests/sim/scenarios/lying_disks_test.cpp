@@ -143,6 +143,20 @@ TEST(InheritedFiles, AFullDiskDoesNotWaitForThemForEver) {
   study.await_rest();
 }
 
+TEST(InheritedFiles, ARankThatKeepsRestartingWithoutALeaderDoesNotPileUpLedgers) {
+  SimulatedStudy study({.ranks = 2});
+  study.complete_runs(0, 3);
+  study.cut_all_power();
+  RankMachine& rank = study.ranks[0];
+  for (int start = 0; start < 10; ++start) {
+    rank.start();
+    study.world.run_for(2s);
+  }
+  EXPECT_THAT(rank.disk().names(), testing::Contains(testing::StartsWith("marks")).Times(2));
+  reboot(study);
+  EXPECT_THAT(study.query().manifest, SizeIs(3));
+}
+
 TEST(InheritedFiles, ADamagedHandoffDoesNotHoldUpADrainWhileALongRunGoesOn) {
   SimulatedStudy study(shape_for(1));
   count_thirteen_runs(study);
