@@ -1,6 +1,8 @@
 #include "rank/fields/window_blocks.h"
 
 #include <algorithm>
+#include <mutex>
+#include <unordered_map>
 
 namespace quorra::rank {
 namespace {
@@ -20,6 +22,24 @@ size_t directory_bytes(size_t windows) { return sizeof(uint32_t) + windows * kRo
 uint64_t opening_bytes(const StoredSegment::Extent& whole, uint32_t most_windows) {
   return std::min<uint64_t>(
       {whole.section.bytes, kHeadBytes + directory_bytes(most_windows), kDiskBlock});
+}
+
+// Before format 13, a table had no checksum of a block's opening, so the block is read whole to
+// find it. Archives last as long as the study, so that is done once. A section's checksum decides
+// its opening, wherever it lies.
+Section with_its_opening(const StoredSegment& segment, const StoredSegment::Extent& whole) {
+  static std::mutex mutex;
+  static std::unordered_map<uint64_t, uint32_t> openings;
+  Section section = whole.section;
+  std::unique_lock lock(mutex);
+  if (!openings.contains(section.checksum)) {
+    lock.unlock();
+    const uint32_t found = Section::with_opening(segment.read(whole).view()).opening_checksum;
+    lock.lock();
+    openings[section.checksum] = found;
+  }
+  section.opening_checksum = openings.at(section.checksum);
+  return section;
 }
 
 void put_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin(), bytes.end()); }
@@ -91,12 +111,14 @@ void StoredBlock::list(const StoredSegment::Extent& whole, uint32_t most_windows
     start = whole.offset;
     Buffer opening =
         held.empty() ? segment->read_part(start, opening_bytes(whole, most_windows)) : held;
-    // Any sound block would pass its own checksums here. An older record must be read whole to
-    // tell, or a count might give another's codes new checksums.
+    // Any sound block would pass its own checksums here. A count might then give another's codes
+    // new checksums.
     if (whole.section.opening_checksum != 0) {
       whole.section.verify_opening(opening.view());
-    } else if (segment->label().kind == SegmentKind::kRecord) {
-      held.empty() ? void(segment->read(whole)) : whole.section.verify(held.view().first(size));
+    } else if (held.empty()) {
+      with_its_opening(*segment, whole).verify_opening(opening.view());
+    } else {
+      whole.section.verify(held.view().first(size));
     }
     const auto head = Decoder(opening.view()).next<Section>();
     uint64_t offset = kHeadBytes + head.bytes;

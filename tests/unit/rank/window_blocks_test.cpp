@@ -36,5 +36,26 @@ TEST(WindowBlocks, OneOfAnotherRecordIsDamageInEveryFormat) {
   }
 }
 
+TEST(WindowBlocks, AnOlderArchivesBlockIsReadWholeOnceAndAnothersIsDamageBeforeAndAfter) {
+  const Buffer own = block_with("archived"), other = block_with("and more");
+  const Buffer spoilt = Buffer::copy_of(own.view());
+  spoilt.writable().back() ^= std::byte{1};  // in a window, which is checked when it is read
+  const auto is_listed = [&](const Buffer& found) {
+    const SegmentPtr archive = record_in_memory(
+        1, {{segment_preface(1, {SegmentKind::kArchive}, {Section::of(own.view())}), found}});
+    try {
+      StoredBlock{.segment = archive.get()}.list(archive->extents().front(), 1, {{0U}});
+    } catch (const CorruptData&) {
+      EXPECT_TRUE(archive->damaged());
+      return false;
+    }
+    return true;
+  };
+  EXPECT_FALSE(is_listed(other));
+  EXPECT_TRUE(is_listed(own));
+  EXPECT_FALSE(is_listed(other));
+  EXPECT_TRUE(is_listed(spoilt));
+}
+
 }  // namespace
 }  // namespace quorra::rank
