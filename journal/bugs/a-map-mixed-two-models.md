@@ -19,3 +19,18 @@
 **Fix.** [One record, in the ledger](../one-record-of-the-model.md). That page gives the costs. A stand-in takes the project's folder from the commission.
 
 **Tests.** `tests/system/test_recorded_model.py`. Its first test changes one file of a random project, and then resumes, goes on elsewhere, takes over or replays. The oracle is the script by hand on the first files.
+
+## What a second test found
+
+A model's test of the one record found more wrong maps, and some needless refusals. The same file has their tests.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A shared link was turned to another file, unnoticed. | The record had the link's target. | It has the path as the user spelt it. |
+| An edit in a linked folder inside a shared one, or of a shared script, was not noticed. | The walk followed no links, and left scripts to the check of the command. | Both are recorded. |
+| `links` was edited to share another file of the same name. | A new place was simply recorded. | Once a run has counted, a new shared input is a change. |
+| Runs read each other's deck, which a script began with `>` and ended with `>>`. | Any append through a variable made it a log. | A log is never replaced. |
+| Likewise if the script made the deck's folder. | A path without a folder was passed over. | Only its top folder must exist. |
+| A status file, a lock, a copy or Python's log at an absolute path stopped the study. | Each line was judged alone, and few ways of writing were known. | All the uses of a path are judged together. |
+| So did a path at which a container sees the work directory. | It was taken for the host's. | Paths below such a mount are left out. |
+| A commit in a shared folder stopped the study. | The files in `.git` were inputs. | They are not. |

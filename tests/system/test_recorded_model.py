@@ -216,3 +216,78 @@ def test_a_needless_copy_of_a_program_is_no_part_of_the_model(
     subprocess.run(["cp", "-a", cluster.home / "solver.py", far], check=True)
     cluster.study_file = far / "study.toml"
     assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+
+
+@pytest.mark.parametrize(
+    "link, line, change",
+    [
+        ("dem", "cat dem/height", "ln -sfn ../high dem"),
+        ("tiles", "cat tiles/north/height", "echo 22 > ../low/height"),
+        ("../low/height.sh", "sh height.sh", "echo echo 22 > ../low/height.sh"),
+        ("../low/height", "cat height", "sed -i s/low/high/ study.toml"),
+    ],
+)
+def test_no_other_way_of_changing_a_shared_input_passes(
+    make_cluster: MakeCluster, link: str, line: str, change: str
+) -> None:
+    lines = f"send(os.popen({line!r}).read())"
+    cluster = study_of(make_cluster, lines, count=1, links=["{home}/" + link])
+    files = "mkdir ../low ../high; echo 1 > ../low/height; echo 22 > ../high/height;"
+    files += "echo echo 1 > ../low/height.sh; ln -s ../low dem;"
+    files += "mkdir tiles; ln -s ../../low tiles/north; ln -s . tiles/circle"
+    subprocess.run(files, shell=True, cwd=cluster.home, check=True)
+    cluster.run()
+    cluster.revise({"runs": {"count": 2}})
+    subprocess.run(change, shell=True, cwd=cluster.home, check=True)
+    assert "two models" in cluster.run(check=False).stderr
+    assert sent(cluster) == [1]
+    assert "2 of 2 runs counted" in cluster.run("--same-model").stdout
+
+
+def test_the_history_of_a_shared_folder_is_no_input(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "send(run)", count=1, links=["{home}/tiles"])
+    (cluster.home / "tiles/.git").mkdir(parents=True)
+    (cluster.home / "tiles/.git/index").write_text("1")
+    cluster.run()
+    (cluster.home / "tiles/.git/index").write_text("22")
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+
+
+def study_with_script(make_cluster: MakeCluster, script: str, lines: str = "send(run)") -> Cluster:
+    command = ["sh", "job.sh", sys.executable, "solver.py", "{home}"]
+    cluster = study_of(make_cluster, lines, command=command)
+    (cluster.home / "job.sh").write_text(script)
+    return cluster
+
+
+@pytest.mark.parametrize("name, more", [("deck", "echo >> $DECK"), ("new/deck", "")])
+def test_nor_is_a_deck_missed_that_is_appended_to_or_in_a_new_folder(
+    make_cluster: MakeCluster, tmp_path: Path, name: str, more: str
+) -> None:
+    script = f"mkdir -p {tmp_path}/new\nDECK={tmp_path}/{name}\n"
+    script += f'echo $QUORRA_RUN > $DECK\n{more}\nexec "$@" $DECK\n'
+    cluster = study_with_script(make_cluster, script, "meet()\nsend(open(sys.argv[2]).read())")
+    assert f'"{{home}}/../{name}"' in cluster.run(check=False).stderr
+    assert cluster.up().status()["committed"] == 0
+
+
+ONLY_WRITES = """
+STATUS={0}/status
+echo began > "$STATUS"
+[ -f {0}/peaks.csv ] || echo run,peak > {0}/peaks.csv
+echo $QUORRA_RUN,1 >> {0}/peaks.csv
+echo 1 > peak
+cp peak {0}/latest
+export TIMES={0}/times
+date >> $TIMES
+exec "$@"
+"""
+
+
+def test_a_script_may_spell_the_paths_of_files_that_it_only_writes(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    lines = f'import logging\nlogging.basicConfig(filename="{tmp_path}/messages")\n'
+    lines += "logging.error(run)\nsend(run)"
+    cluster = study_with_script(make_cluster, ONLY_WRITES.format(tmp_path), lines)
+    assert "2 of 2 runs counted" in cluster.run().stdout

@@ -300,32 +300,45 @@ void ModelFiles::accept_changes(std::optional<int64_t> idle_since_ns) {
     record_.replace(Kind::kOwn, path, state ? digest_as(Kind::kOwn, path, *state) : 0);
   }
   if (!inputs_) inputs_ = look();
-  record_shared_places(idle_since_ns);
+  record_shared_places(true, idle_since_ns);
   check_in_place(true, true);
 }
 
 // A place that holds the whole project holds the user's other work too.
-void ModelFiles::record_shared_places(std::optional<int64_t> idle_since_ns) {
-  const auto record = [&](const fs::path& path, bool is_copied, bool is_relative) {
+std::string ModelFiles::record_shared_places(bool accepts, std::optional<int64_t> idle_since_ns) {
+  // A study that began before the record has yet to note its places.
+  const bool is_settled = !accepts && has_counted_runs_ && began_ns_ == INT64_MAX &&
+                          record_.find(Kind::kFact, InputRecord::kFirstJob);
+  std::string change;
+  const auto record = [&](const fs::path& path, bool is_copied, bool is_shared) {
     const bool is_known = record_.find(Kind::kPlace, path).has_value();
     if ((is_known && !idle_since_ns) || path.native().find('{') != std::string::npos) return;
+    const PastedPaths::Place place = is_copied ? PastedPaths::Place() : pasted_.examine(path);
+    std::vector<fs::path> inputs = place.inputs;
+    if (place.is_code && is_shared && !uncopied_.programs.contains(path)) inputs = {path};
+    const auto is_new = [&](const fs::path& file) { return !guard_.is_recorded_data(file); };
+    if (const auto file = std::ranges::find_if(inputs, is_new);
+        is_settled && is_shared && file != inputs.end()) {
+      change = file->native() + " was added to the shared files";
+      return;
+    }
     record_.add(Kind::kPlace, path, is_copied ? InputRecord::kCopied : InputRecord::kUsedInPlace,
-                is_relative);
-    if (is_copied) return;
-    std::vector<fs::path> inputs = pasted_.examine(path).inputs;
+                is_shared);
     if (is_known)
       std::erase_if(inputs,
                     [&](const auto& file) { return study::time_of_change(file) <= idle_since_ns; });
-    guard_.record_inputs(inputs, is_within(record_.home(), path), is_relative);
+    guard_.record_inputs(inputs, is_within(record_.home(), path), is_shared);
   };
   for (const auto& [path, is_copied] : pasted_.answers()) record(path, is_copied, false);
   for (const fs::path& path : uncopied_.shared) record(path, false, true);
+  return change;
 }
 
 PackageGuard::Verdict ModelFiles::check_in_place(bool for_solvers, bool accepts) {
   using enum PackageGuard::Leave;
   if (!inputs_) inputs_ = look();
-  record_shared_places();
+  if (std::string change = record_shared_places(accepts); !change.empty())
+    return {.change = std::move(change)};
   std::set<std::string> numbers;
   for (const auto& [run, inputs] : at_work_) numbers.insert(std::to_string(run));
   return guard_.check(uncopied_,

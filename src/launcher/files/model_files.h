@@ -96,7 +96,9 @@ class ModelFiles {
   // use must decide.
   std::set<std::string> unsure_parts();
   std::string changed_own_input(Purpose purpose);
-  void record_shared_places(std::optional<int64_t> idle_since_ns = std::nullopt);
+  // Returns the change, if a place with inputs is new since runs counted, unless it `accepts` that.
+  std::string record_shared_places(bool accepts,
+                                   std::optional<int64_t> idle_since_ns = std::nullopt);
   PackageGuard::Verdict check_in_place(bool for_solvers, bool accepts = false);
   // Its name in the model, for each of the plan's files that is neither a table nor a result.
   std::map<std::string, std::string> names_in(const TreePlan& plan) const;

@@ -49,6 +49,7 @@ class PackageGuard {
   bool has_packages() const { return !for_solvers_.packages.empty(); }  // at the last check
   // What the user is to do in that case.
   std::string if_the_runs_write(const std::filesystem::path& file, const Found& found) const;
+  bool is_recorded_data(const std::filesystem::path& file) const;
   bool is_result(const std::filesystem::path& file) const;
   bool is_newer_than_record(const std::filesystem::path& file) const;
 
@@ -63,7 +64,6 @@ class PackageGuard {
   using Packages = std::map<std::filesystem::path, Package>;
 
   int64_t since_ns() const;
-  bool is_recorded_data(const std::filesystem::path& file) const;
   void follow_move(const std::filesystem::path& top, const Packages& found);
   void follow_modules(const std::set<std::filesystem::path>& search_path);
   Packages find_packages(const Found& found);

@@ -38,39 +38,62 @@ PastedPaths::Place PastedPaths::examine(const fs::path& path) const {
       (is_within(real, study_dir) && !is_within(home, study_dir)))
     return {};
   Place place;
-  const auto add = [&](const fs::path& file) {
+  // By the user's spelling, since a link on the way may be turned to another file.
+  const auto add = [&](const fs::path& file, const fs::path& spelling) {
     const study::FileState state = study::FileState::of(file).value_or(study::FileState());
     if (state.size > 0 && state.written_ns <= began_ns_ && !is_litter(file) &&
         !may_be_a_log(file, file.parent_path() == home))
-      place.inputs.push_back(file);
+      place.inputs.push_back(spelling);
   };
   if (!S_ISDIR(status.st_mode)) {
     if (S_ISREG(status.st_mode) && is_code(real, status.st_mode))
-      return {is_inside && start_of(real, 4) != "\177ELF"};
-    add(real);
+      return {.is_copied = is_inside && start_of(real, 4) != "\177ELF", .is_code = true};
+    add(real, path);
     return place;
   }
   if (is_environment(real)) return {};
   size_t entries = 0;
-  for (fs::recursive_directory_iterator entry(real, fs::directory_options::skip_permission_denied),
-       end;
-       entry != end && ++entries <= kMostEntries; ++entry) {
-    if (entry->path() == study_dir || belongs_to_a_study(*entry)) {
-      entry.disable_recursion_pending();
-    } else {
-      add(*entry);
+  std::vector<fs::path> links;  // to folders
+  const auto walk = [&](const fs::path& folder, const fs::path& spelling) {
+    using Walk = fs::recursive_directory_iterator;
+    for (Walk entry(folder, fs::directory_options::skip_permission_denied);
+         entry != Walk() && ++entries <= kMostEntries; ++entry) {
+      const fs::path name = spelling / entry->path().lexically_relative(folder);
+      if (entry->path() == study_dir || belongs_to_a_study(*entry)) {
+        entry.disable_recursion_pending();
+      } else if (std::error_code error; entry->is_symlink(error) && entry->is_directory(error)) {
+        links.push_back(name);
+      } else {
+        add(*entry, name);
+      }
     }
-  }
+  };
+  walk(real, path);
   const bool can_be_copied = entries <= kMostEntries && !is_within(home, real) &&
                              !is_within(study_dir, real) && status.st_uid == ::geteuid();
   place.is_copied = can_be_copied && !place.inputs.empty();
+  std::set<fs::path> seen;
+  while (!links.empty() && !is_within(home, real)) {
+    const fs::path link = links.back(), target = fs::canonical(reach(link));
+    links.pop_back();
+    const auto is_around = [&](const char* top) { return is_within(target, top); };
+    if (!is_within(real, target) && !is_within(home, target) && !is_within(target, study_dir) &&
+        std::ranges::none_of(kMachines, is_around) && !is_environment(target) &&
+        seen.insert(target).second)
+      walk(target, link);
+  }
+  std::erase_if(place.inputs, [&](const fs::path& file) {  // such as those in .git
+    return std::ranges::any_of(file.lexically_relative(path).parent_path(), is_litter);
+  });
   return place;
 }
 
 bool PastedPaths::may_be_an_input(const fs::path& path) const {
   std::error_code error;
-  const fs::path folder = fs::canonical(reach(path.parent_path()), error);
-  if (error || !path.has_filename()) return false;
+  // A script may make the folder, though not one at the top.
+  const fs::path folder = fs::weakly_canonical(reach(path.parent_path()), error);
+  if (error || !path.has_filename() || !fs::exists("/" / *path.relative_path().begin(), error))
+    return false;
   const fs::path real = fs::weakly_canonical(reach(path), error);
   const fs::file_status status = fs::status(reach(path), error);
   const auto holds_it = [&](const char* top) { return is_within(real, top); };

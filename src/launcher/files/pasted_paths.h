@@ -14,6 +14,7 @@ class PastedPaths {
  public:
   struct Place {
     bool is_copied = false;
+    bool is_code = false;                       // a script or a program, which has no `inputs`
     std::vector<std::filesystem::path> inputs;  // its files that have contents, but for logs
   };
 

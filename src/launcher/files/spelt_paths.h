@@ -8,7 +8,8 @@
 
 namespace quorra::launcher {
 
-// Those that it may read. A path that it only writes to, or a log that it appends to, is left out.
+// Those that it may read. A path that it only writes to, or a log that it adds to and never
+// replaces, is left out.
 std::set<std::filesystem::path> paths_read_by(const std::string& script);
 
 // The scripts and programs that it names by a variable, as in $MODEL/bin/solve, where that variable
