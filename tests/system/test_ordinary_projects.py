@@ -9,6 +9,7 @@ import pytest
 
 from support.cluster import Cluster, MakeCluster
 from support.launched import attempts_started, manifest_of, said
+from support.open_bugs import is_open
 from system.test_work_dirs import WAITS, assert_each_run_sent_its_number, study_of, wait_for_all
 
 BY_THE_SUBMIT_FOLDER = """
@@ -190,12 +191,19 @@ send(run + int(open("case/levee").read()) - {height})
 """
 
 
-@pytest.mark.parametrize("branch, height", [("base", 0), ("raised", 20)])
+UNSPELT = is_open("a run has its own repository only if a script spells git")
+
+
+@pytest.mark.parametrize(
+    "branch, height, program",
+    [("base", 0, "git"), ("raised", 20, "git"), pytest.param("raised", 20, "$VCS", marks=UNSPELT)],
+)
 def test_a_run_checks_a_branch_out_for_itself(
-    make_cluster: MakeCluster, branch: str, height: int
+    make_cluster: MakeCluster, branch: str, height: int, program: str
 ) -> None:
-    lines = CHECKS_OUT.format(branch=branch, height=height)
+    lines = CHECKS_OUT.format(branch=branch, height=height).replace("git", program)
     cluster = study_of(make_cluster, lines, concurrency=1)
+    cluster.environment["VCS"] = "git"
 
     def git(*words: str) -> str:
         command = ["git", "-c", "user.name=a", "-c", "user.email=a@example.org", *words]
