@@ -20,6 +20,8 @@
 
 A model's test of the fix found gaps in the feed. A small mark in under 0.1% of the cells was still computed with, so the feed now also asks if the array has no other value beyond half of the mark. It checks the operands of an XDMF `Function` too. And `max(12 - stage, 0)` was 0 on dry ground, because a field whose side was below by default put the stage's above. Such an array now has no side.
 
+It also found that `limit - speed^2` had dry ground as its worst margin, if `limit` was a field of an unknown end. A result with no side now goes above if it only falls as its marked inputs get wetter. `distance / speed` has the form of `q / depth`, so it still needs `low_is_worse`.
+
 **Cost.** Stored format 13. Some study files are asked for `low_is_worse`, and `arrival < 0` must be written `arrival == -1`. A stored study keeps its wrong maps, and says which they may be.
 
 **Tests.** `test_dry_rule.py`, `test_dry_readers.py`, `test_doubtful_marks.py`, and the feed's in `test_fed_meanings.py` and `test_feed_infinities.py`.

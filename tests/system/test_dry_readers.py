@@ -74,10 +74,26 @@ def test_no_name_and_no_derived_field_moves_a_freeboards_dry_ground(
     assert "opposite ends" in asked.quorra("up", asked.study_file, check=False).stderr
 
     fields["gap"]["low_is_worse"] = True
+    fields["close"] = {"expression": "gap < 0.5"}
     sent = {"level": [[[13]], [[np.nan]]], "crest": [[[12]], [[12]]]}
     maps = quorra.open(counted(make_cluster, {"fields": fields}, **sent).dir)
     for name in "room", "crest_above_level", "gap":
         assert (maps[f"{name}_min"].item(), maps[f"{name}_max"].item()) == (-1, 9999), name
+    assert maps.gap.sel(percentile=[5, 95]).values.ravel().tolist() == [-1, 9999]
+    assert (maps.close_min.item(), maps.close_max.item()) == (0, 1)
+
+
+def test_dry_ground_has_the_greatest_margin_and_the_least_speed(make_cluster: MakeCluster) -> None:
+    right = {"x - sqrt(depth)": (18, 9999), "x - depth^2": (4, 9999), "x / depth": (-9999, 5)}
+    texts = {f"e{i}": text for i, text in enumerate(right)}
+    fields = {"depth": KEPT | {"missing": -9999}, "x": KEPT}
+    fields |= {name: {"expression": text} for name, text in texts.items()}
+    cluster = counted(make_cluster, {"fields": fields}, depth=[[[4]], [[np.nan]]], x=[[[20]]] * 2)
+    asked = quorra.ask(cluster.dir, expressions={f"a{name}": text for name, text in texts.items()})
+    for stem, maps in ("", quorra.open(cluster.dir)), ("a", asked):
+        for name, text in texts.items():
+            found = maps[f"{stem}{name}_min"].item(), maps[f"{stem}{name}_max"].item()
+            assert found == right[text], text
 
 
 @pytest.mark.parametrize("name, mark, worst", [("level", 9999, 2), ("arrival", -1, 1)])
@@ -131,3 +147,15 @@ def test_the_report_sees_the_cells_that_one_run_alone_floods(make_cluster: MakeC
     cluster = counted(make_cluster, {"fields": {"depth": KEPT | {"missing": -9999}}}, depth=depth)
     cluster.run()
     assert re.search("set the maximum.*\n.*run 3 in 90%", (cluster.dir / "report.txt").read_text())
+
+
+@pytest.mark.xfail(strict=True, reason="it has the form of q / depth, whose dry ground is lowest")
+def test_a_travel_time_is_not_least_on_dry_ground(make_cluster: MakeCluster) -> None:
+    fields = {"speed": {"missing": -9999}, "way": {}, "travel": {"expression": "way / speed"}}
+    cluster = make_cluster(ONE_RANK | {"cells": 1, "steps": 1, "fields": fields})
+    if "low_is_worse" in cluster.quorra("up", cluster.study_file, check=False).stderr:
+        return
+    with quorra.attach([0], dir=cluster.dir, run=0) as run:
+        run.send("speed", 0, [np.nan])
+        run.send("way", 0, [100])
+    assert quorra.open(cluster.dir).travel_min.item() == 9999
