@@ -13,6 +13,9 @@
 
 Files of 12 raster and 9 vector formats were cut short by 3 bytes, by 40 and by half, and given to GDAL 3.6. That found the GeoPackage, and ERDAS's warning.
 
+**A second test,** by another model, found two faults in these mends. A stray quote still took in rows if the table had pandas's index or trailing commas, since those columns were dropped before the separators were counted. They are now counted first.
+And a zip file with several datasets at its top was refused, because the path that GDAL got ended in a slash. Shapefiles in one folder are now its layers, and any other mixture is refused by name.
+
 **Cost.** A table of 100,000 points took 2.1 to 2.5 s of CPU time, for 1.6 to 1.9. As many polygons took 3.3 to 3.4 s, for 2.1. Both need about 55 MB more. Each was timed twice, on a busy machine.
 
 **Not covered.** A text file that is cut within its last number, or between two features, looks whole.

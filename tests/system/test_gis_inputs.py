@@ -127,6 +127,8 @@ def test_every_row_of_a_table_is_a_feature(cluster: Cluster, text: str) -> None:
         ("x,y,worth\n2,2,1\n7,7", "line 3 .* has 2 values"),
         ('x,y,worth,name\n2,2,1,"Mill\n7,7,1,Inn\n', "never closed"),
         ('x,y,worth,name\n2,2,1,"Mill\n\n7,7,1,Inn\n9,9,1,"Barn\n', "line 2 .* takes in the rows"),
+        (',name,x,y,worth\n0,"Mill,2,2,1\n1,Inn",7,7,1\n', "line 2 .* takes in the rows"),
+        ('x,y,worth,note\n2,2,1,",\n7,7,1,",\n', "line 2 .* takes in the rows"),
         ("x,y,worth\n2,2,1\n7 m,7,1\n", "line 3 has '7 m' for x"),
         ("x;y;worth\n2;2;250.000\n", "may mark thousands"),
         ("x,y,worth,worth\n2,2,1,2\n", "several columns called worth"),
@@ -200,6 +202,24 @@ def test_a_shapefile_may_be_zipped_and_have_an_unstated_encoding(cluster: Cluste
         for part in Path().glob("mill.*"):
             archive.write(part, f"data/{part}")
     assert losses(cluster, "download.zip") == losses(cluster, "mill.shp") == {"Mühle": 12.5}
+
+
+def test_a_zip_file_may_have_several_datasets(cluster: Cluster) -> None:
+    save_layer("mill.shp", ["POINT (12 7)"])
+    save_layer("ford.shp", ["POINT (2 7)"])
+    save_raster("ground.tif", np.ones((2, 2)), [0, 25, 0, 50, 0, -25])
+    save_layer("inn.gpkg", ["POINT (2 2)"])
+    with zipfile.ZipFile("download.zip", "w") as archive:
+        for part in *Path().glob("mill.*"), *Path().glob("ford.*"), Path("ground.tif"):
+            archive.write(part)
+    assert total(cluster, "flume", at="download.zip", layer="mill") == 12
+    assert total(cluster, "flume * ground", data={"ground": "download.zip"}) == IDS.sum()
+    with pytest.raises(quorra.BadInput, match="choose one of its layers"):
+        total(cluster, at="download.zip")
+    with zipfile.ZipFile("download.zip", "a") as archive:
+        archive.write("inn.gpkg")
+    with pytest.raises(quorra.BadInput, match="several layers.*inn.gpkg"):
+        total(cluster, at="download.zip")
 
 
 def test_geojson_may_be_in_the_small_numbers_of_a_local_mesh(cluster: Cluster) -> None:

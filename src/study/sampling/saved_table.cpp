@@ -122,10 +122,12 @@ class Sheet {
     if (rows_.empty()) return;
     if (names()[0].starts_with("# ")) names()[0].erase(0, 2);  // as NumPy writes them
     if (use == kNumbers && has_index()) names()[0] = kIndexColumn;
+    if (use == kLayer) {
+      for (const CsvRow& row : values()) check_quotes(row);
+    }
     drop_unnamed_columns();
     if (use != kLayer) check_names(names(), fmt::format("line {} of {}", rows_[0].line, source));
     for (const CsvRow& row : values()) {
-      if (use == kLayer) check_quotes(row);
       if (row.fields.size() == names().size()) continue;
       refuse(
           row,
@@ -194,13 +196,13 @@ class Sheet {
   }
 
   // A stray quote that a later one closes takes in whole rows, and leaves the row as wide as it
-  // was.
+  // was, with its unnamed columns.
   void check_quotes(const CsvRow& row) {
     for (const std::string& value : row.fields) {
       size_t lines = 0;
       for (size_t at = 0; (at = value.find('\n', at)) != value.npos;) lines += value[++at] != '\n';
       if (lines == 0 ||
-          size_t(std::ranges::count(value, separator_)) != lines * (names().size() - 1))
+          size_t(std::ranges::count(value, separator_)) != lines * (row.fields.size() - 1))
         continue;
       refuse(row, "opens a quote that takes in the rows below it",
              "Close it, or remove it. If the text is meant so, put it on one line.");

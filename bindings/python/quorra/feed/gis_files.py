@@ -14,7 +14,10 @@ from quorra.feed import classic_netcdf
 
 # GDAL only warns of these, and reads on without the part that it lacks.
 _LOST_BYTES = re.compile(r"IO error|VSIFRead|not terminated|[Rr]ead error|truncated")
-_DATASETS = ".shp", ".gpkg", ".geojson", ".tif", ".tiff", ".asc"
+_DATASETS = {
+    "layer": (".shp", ".gpkg", ".geojson", ".gml", ".kml", ".tab", ".fgb"),
+    "raster": (".tif", ".tiff", ".asc", ".gpkg"),
+}
 
 
 @contextlib.contextmanager
@@ -49,14 +52,17 @@ def check_file(path: str) -> None:
         )
 
 
-def _within_zip(path: str) -> str:
+def _within_zip(path: str, kind: str) -> str:
     """Its one dataset, or else the folder that has its files."""
     with zipfile.ZipFile(path) as archive:
         if damaged := archive.testzip():
             raise BadInput(f"its file {damaged} is damaged")
         names = [name for name in archive.namelist() if not name.startswith("__MACOSX/")]
-    datasets = [name for name in names if name.lower().endswith(_DATASETS)] or names
-    return f"/vsizip/{{{path}}}/{os.path.commonpath(datasets)}"
+    datasets = [name for name in names if name.lower().endswith(_DATASETS[kind])]
+    # A folder's shapefiles are the layers of one dataset.
+    if len({os.path.dirname(one) if one.lower().endswith(".shp") else one for one in datasets}) > 1:
+        raise BadInput(f"it has several {kind}s. Unpack it, and give one: {', '.join(datasets)}")
+    return f"/vsizip/{{{path}}}/{os.path.commonpath(datasets or names)}".rstrip("/")
 
 
 def open_dataset(path: str, kind: str, options: Sequence[str] = (), variable: str = "") -> Any:
@@ -68,7 +74,7 @@ def open_dataset(path: str, kind: str, options: Sequence[str] = (), variable: st
     if variable:
         name = f'NETCDF:"{name}":{variable}'
     elif name.lower().endswith(".zip"):
-        name = _within_zip(name)
+        name = _within_zip(name, kind)
     flags = gdal.OF_VERBOSE_ERROR | (gdal.OF_RASTER if kind == "raster" else gdal.OF_VECTOR)
     try:
         dataset = gdal.OpenEx(name, flags, open_options=list(options))
