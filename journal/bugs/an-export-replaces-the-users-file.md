@@ -14,6 +14,10 @@ A list of the inputs alone would not do: a terrain model that the command does n
 
 **Cost.** An earlier plain NetCDF export is read once, for its seal.
 
-**Not covered.** A CSV file, GeoTIFF or `--gis` file that was edited, and still has Quorra's headings or metadata, counts as an export.
+**A second test,** by another model, found that `gdalwarp` and xarray hand on the marks of a GeoTIFF and of a `--gis` file, so the user's own rasters were still replaced.
+Both formats now end with a seal of 16 bytes, which has another seed than an archive's. A file with the marks and no sound seal is kept as `.old`. It is not refused, because 0.6.0's exports have no seal, and a GIS may add pyramids to a file.
+That costs one more reading of the new file, and one of the old.
+
+**Not covered.** A CSV file that was edited, and still has Quorra's headings, counts as an export, since it has no room for a seal. So do outlines whose polygons were edited.
 
 **Test.** `tests/system/test_export_destinations.py`.

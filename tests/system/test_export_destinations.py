@@ -108,3 +108,21 @@ def test_outlines_that_the_user_has_annotated_are_set_aside(
     for _ in range(2):
         cluster.quorra("export", file, *OUTLINES)
     assert file.read_bytes() != annotated == (tmp_path / "wet.gpkg.old").read_bytes()
+
+
+@pytest.mark.parametrize("name, options", [("mine.tif", []), ("mine.nc", ["--gis"])])
+def test_what_the_user_has_made_from_a_raster_is_set_aside(
+    cluster: Cluster, tmp_path: Path, name: str, options: list[str]
+) -> None:
+    file, first = tmp_path / name, tmp_path / f"first.{name}"
+    cluster.quorra("export", first, *options)
+    if options:
+        with xarray.open_dataset(first) as maps:
+            maps[["depth_p50"]].assign(mine=maps.depth_p50 * 2).to_netcdf(file)
+    else:
+        gdal.Translate(str(file), str(first), srcWin=[0, 0, 5, 5])
+    mine = file.read_bytes()
+    cluster.quorra("export", file, *options, "--from", cluster.dir / "maps.nc")
+    for _ in range(2):
+        cluster.quorra("export", file, *options)
+    assert file.read_bytes() != mine == (tmp_path / f"{name}.old").read_bytes()

@@ -142,6 +142,12 @@ def test_a_table_whose_rows_are_in_doubt_is_refused(
         losses(cluster, "places.csv", text)
 
 
+@pytest.mark.xfail(strict=True, raises=quorra.BadInput, reason="it has as many commas as a row")
+def test_a_table_may_have_an_address_of_two_lines(cluster: Cluster) -> None:
+    text = 'id,address,x,y,worth\nmill,"Flat 2, Mill House, High St,\nOtley, Leeds",12,7,0.5\n'
+    assert losses(cluster, "places.csv", text) == {"mill": 12.5}
+
+
 @pytest.mark.parametrize(
     "shape, right",
     [

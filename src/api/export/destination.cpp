@@ -42,11 +42,11 @@ bool is_our_geotiff(const fs::path& file) {
   return part_of(file, directory).find("<Item name=\"planned_runs\">") != std::string::npos;
 }
 
-// xarray hands `source` on to whatever is made from the maps, but not the seal. A file for a GIS
-// has no seal.
-bool is_our_netcdf(const fs::path& file) {
+enum class NetcdfMarks : uint8_t { kNone, kPlain, kForGis };
+
+NetcdfMarks marks_of_netcdf(const fs::path& file) {
   int id = 0;
-  if (nc_open(reach(file).c_str(), NC_NOWRITE, &id) != NC_NOERR) return false;
+  if (nc_open(reach(file).c_str(), NC_NOWRITE, &id) != NC_NOERR) return NetcdfMarks::kNone;
   size_t length = 0;
   nc_inq_attlen(id, NC_GLOBAL, "source", &length);
   std::string source(length, ' ');
@@ -57,7 +57,15 @@ bool is_our_netcdf(const fs::path& file) {
   };
   const bool is_for_gis = has("face") || has("x");
   nc_close(id);
-  return source == "Quorra" && (is_for_gis || has_sound_seal(file));
+  if (source != "Quorra") return NetcdfMarks::kNone;
+  return is_for_gis ? NetcdfMarks::kForGis : NetcdfMarks::kPlain;
+}
+
+// xarray hands `source` on to whatever is made from the maps, but not the seal. Release 0.6.0 did
+// not seal a file for a GIS.
+bool is_our_netcdf(const fs::path& file) {
+  const NetcdfMarks marks = marks_of_netcdf(file);
+  return marks == NetcdfMarks::kForGis || (marks == NetcdfMarks::kPlain && has_sound_seal(file));
 }
 
 bool is_ours(const fs::path& file, const Format& format) {
@@ -107,6 +115,16 @@ void check_destination(const ExportOptions& options) {
     refuse_to_replace(file, fs::is_directory(reach(file)) ? "is a folder" : "is no plain file");
   if (fs::file_size(reach(file)) > 0 && !is_ours(file, format))
     refuse_to_replace(file, "is not as an earlier export left it");
+}
+
+bool may_have_been_edited(const fs::path& file, const Format& format) {
+  if (format.create == create_geopackage)
+    return foreign_tables(file).value_or(ForeignTables()).has_added_columns;
+  if (!is_there(file)) return false;
+  const bool is_for_gis = file.extension() == ".nc"
+                              ? marks_of_netcdf(file) == NetcdfMarks::kForGis
+                              : format.create == create_geotiff && is_our_geotiff(file);
+  return is_for_gis && !has_sound_seal(file, Seal::kForGis);
 }
 
 void spare_inputs(const ExportOptions& options, const study::Study& study) {

@@ -9,6 +9,10 @@ namespace quorra::api {
 // empty file has nothing to lose.
 void check_destination(const ExportOptions& options);
 
+// Of a file that check_destination() has let pass: whether it may still hold the user's work, since
+// GDAL and xarray hand an export's marks on.
+bool may_have_been_edited(const std::filesystem::path& file, const Format& format);
+
 // Throws UserError if it would replace a file that the question or the study reads, even one that
 // Quorra wrote.
 void spare_inputs(const ExportOptions& options, const study::Study& study);

@@ -80,7 +80,7 @@ fs::path Draft::path() const { return fmt::format("/proc/self/fd/{}", file_.get(
 
 void Draft::write(std::string_view text) const { write_at(file_, 0, bytes_of(text)); }
 
-void Draft::seal() const { append_seal(file_.get()); }
+void Draft::seal(Seal kind) const { append_seal(file_.get(), kind); }
 
 void Draft::sync() const {
   if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());

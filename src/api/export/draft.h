@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "api/export/file_seal.h"
 #include "platform/base/bytes.h"
 #include "platform/os/descriptor.h"
 
@@ -19,7 +20,7 @@ class Draft {
   // For libraries that take only a path.
   std::filesystem::path path() const;
   void write(std::string_view text) const;
-  void seal() const;
+  void seal(Seal kind) const;
   void sync() const;
   // Heeds this thread's WriteGuard. Also removes that file's other drafts, if their writers were
   // killed.

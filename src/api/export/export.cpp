@@ -94,14 +94,20 @@ void fetch_weights(ApiClient& client, Contents& contents) {
   }
 }
 
+void seal_and_sync(const Draft& draft, const Format& format) {
+  if (format.create == create_netcdf) draft.seal(Seal::kArchive);
+  if (format.create == create_gis_netcdf || format.create == create_geotiff)
+    draft.seal(Seal::kForGis);
+  draft.sync();
+}
+
 // `draft` has the whole of the format's arrays.
-void put_in_place(const Draft& draft, const Format& format, const Contents& contents) {
+void put_in_place(const Draft& draft, const Format& format, const Contents& contents,
+                  bool may_be_the_users) {
   const ExportOptions& options = contents.options;
   const fs::path arrays = format.arrays_of(options.file);
   SetAside earlier;
-  if (format.create == create_geopackage &&
-      foreign_tables(options.file).value_or(ForeignTables()).has_added_columns)
-    earlier.keep(options.file);
+  if (may_be_the_users && may_have_been_edited(options.file, format)) earlier.keep(options.file);
   if (format.flat) earlier.side_files_of(options.file);
   std::optional<Draft> description;
   if (format.is_xdmf()) {
@@ -260,8 +266,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   if (format.has_maps() && !answer) fetch_maps(directory, contents, *file, options.progress, hurry);
   Exported done = conclude();
   file->close();
-  if (format.create == create_netcdf) draft.seal();
-  draft.sync();
+  seal_and_sync(draft, format);
   if (format.create == create_netcdf && version_of(options.file) != replaces && !answer &&
       has_sound_seal(options.file) && netcdf_is_later(options.file, contents)) {
     throw UserError(fmt::format("{} has been written with later maps meanwhile, and is left so.",
@@ -269,7 +274,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   }
   if (has_been_edited(client, published)) return std::nullopt;
   if (may_be_the_users && version_of(options.file) != replaces) check_destination(options);
-  put_in_place(draft, format, contents);
+  put_in_place(draft, format, contents, may_be_the_users);
   done.bytes = fs::file_size(reach(arrays));
   return done;
 } catch (const ApiError& error) {
@@ -336,8 +341,8 @@ Exported export_archive(const fs::path& archive, const ExportOptions& options) t
       (is_table_of_totals(contents) ? create_table : format.create)(draft.path(), contents);
   plan.archive.write(contents, *file);
   file->close();
-  draft.sync();
-  put_in_place(draft, format, contents);
+  seal_and_sync(draft, format);
+  put_in_place(draft, format, contents, /*may_be_the_users=*/true);
   return {.epoch = contents.epoch,
           .runs = contents.manifest.size(),
           .bytes = fs::file_size(reach(arrays)),

@@ -24,8 +24,8 @@ constexpr off_t kBlockBytes = 1 << 20;
 constexpr off_t kReaders = 4;
 
 // Reading a block takes several times as long as summing it. So threads read ahead, and take turns.
-std::optional<std::string> seal_of(int descriptor, off_t size) {
-  uint64_t sum = 0;
+std::optional<std::string> seal_of(int descriptor, off_t size, Seal kind) {
+  auto sum = uint64_t(kind);
   bool whole = true;
   std::atomic<off_t> summed = 0;
   const auto read_from = [&](off_t first) {
@@ -48,20 +48,20 @@ std::optional<std::string> seal_of(int descriptor, off_t size) {
 
 }  // namespace
 
-void append_seal(int descriptor) {
+void append_seal(int descriptor, Seal kind) {
   const off_t size = ::lseek(descriptor, 0, SEEK_END);
   if (size < 0) throw std::runtime_error(error_text());
-  const std::optional<std::string> seal = seal_of(descriptor, size);
+  const std::optional<std::string> seal = seal_of(descriptor, size, kind);
   if (!seal) throw std::runtime_error("what was written cannot be read back");
   if (!write_all(descriptor, *seal)) throw std::runtime_error(error_text());
 }
 
-bool has_sound_seal(const std::filesystem::path& file) {
+bool has_sound_seal(const std::filesystem::path& file, Seal kind) {
   const Descriptor opened(open_file(file.c_str(), O_RDONLY));
   const off_t size = ::lseek(opened.get(), 0, SEEK_END) - kSealBytes;
   std::string seal(kSealBytes, ' ');
   return size > 0 && ::pread(opened.get(), seal.data(), kSealBytes, size) == kSealBytes &&
-         seal == seal_of(opened.get(), size);
+         seal == seal_of(opened.get(), size, kind);
 }
 
 }  // namespace quorra::api
