@@ -12,6 +12,9 @@ A run that was left out had no rate in `missing_rate`.
 All other likeness is a doubt, which leaves no trace, and which `--as-new` lifts. A few sums of each array show a copy that is rounded more coarsely. A file whose values have no digest does not count.
 In a study with weights, each row of the table, and each missing run of a source, has a run.
 
+A model's test of that fix found a failed run's rate in `missing_rate` twice, even after the run had counted, if it came both from its own study and through a second one. Each study had named itself as the origin. A run now keeps its first origin, and a study passes over its own missing runs when they come back.
+Still open: two studies that were imported with one table each bring their rows without a file. Equal names and inputs do not show that those are the same events, since two models may share a table.
+
 **Not taken.** Taking equal bytes and an equal time for a move, whatever the inode. Two batches may write their dry runs within one tick of the clock. Nor is a new file doubted only because a counted one has gone, since many users delete what they have imported.
 
 **Limits.** A fed run and its file are compared only if the field was one array with all its steps. A copy that is rounded to more than a hundredth of its range passes for another run.

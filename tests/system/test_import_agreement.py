@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +14,7 @@ import pytest
 import quorra
 from quorra._command import find_program, run_program
 from quorra.feed import datums
-from system.test_import import KEPT, flood, imported, in_a_folder  # noqa: F401
+from system.test_import import KEPT, command, flood, imported, in_a_folder  # noqa: F401
 
 ONE_RANK = "server = {ranks = 1, coordinators = 1, etcd_members = 1}\n"
 WEIGHTS = 'return_periods = [100]\nweights.columns = ["rate"]\n'
@@ -81,6 +82,31 @@ def test_rates_that_are_left_out_and_the_worse_side_reach_another_study() -> Non
     imported("runs", "--table=inputs.csv")
     imported("--from=study", into="joined")
     assert depths("joined") == [1, 2, 3, 4] and quorra.open("joined").missing_rate == 0
+
+
+def test_a_missing_rate_that_comes_by_two_ways_is_missing_once() -> None:
+    save("runs/r0.nc", 1)
+    imported("runs", rates(0.1, 0.004), keys(WEIGHTS + KEPT))
+    imported("--from=study", keys(WEIGHTS), into="middle", code=1)
+    imported("--from=middle", keys(WEIGHTS), into="joined", code=1)
+    imported("--from=study", into="joined", code=1)
+    imported("--from=joined")
+    for directory in "study", "joined":
+        assert float(quorra.open(directory).missing_rate) == pytest.approx(0.004)
+    save("runs/r1.nc", 2)
+    imported("runs", "--table=inputs.csv")
+    imported("--from=study", into="joined")
+    assert depths("joined") == [1, 2] and quorra.open("joined").missing_rate == 0
+
+
+@pytest.mark.xfail(strict=True, reason="each study's row without a file stays a failed run")
+def test_two_halves_of_one_table_lack_no_rate_once_they_are_joined() -> None:
+    for run in range(2):
+        save(f"runs/r{run}.nc", run + 1)
+        imported(f"runs/r{run}.nc", rates(0.1, 0.2), keys(WEIGHTS + KEPT), into=f"half{run}")
+        words = command(f"--from=half{run}", keys(WEIGHTS), into="joined")
+        subprocess.run(words, capture_output=True)
+    assert depths("joined") == [1, 2] and quorra.open("joined").missing_rate == 0
 
 
 def test_a_table_of_weights_must_name_the_files() -> None:

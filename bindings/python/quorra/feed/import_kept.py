@@ -38,6 +38,11 @@ def _times_in(field: dict[str, Any]) -> dict[str, Any] | None:
     return time and {name: time[name] for name in names}
 
 
+def origin_in(study: dict[str, Any]) -> str:
+    """How the origin of each of its runs begins."""
+    return f"{study['name']}-{study['study_id']}/"
+
+
 class KeptRuns:
     """The runs that have counted in the study at `directory`, whose servers must be up.
 
@@ -64,7 +69,7 @@ class KeptRuns:
         self._maps = quorra.open(directory)
         self._record = Record.read(directory / FOLDER / "runs.json")
         self._imported = {it.run: it for it in without_the_taken(self._record.entries, directory)}
-        self._positions: dict[str, int] = {}  # in the maps, by each run's origin
+        self._positions: dict[str, int] = {}  # in the maps, by how each run is shown
 
     def is_weighted(self) -> bool:
         weights = np.ravel(self._maps.get("run_weight", []))
@@ -85,7 +90,7 @@ class KeptRuns:
         for index in np.flatnonzero(~is_withdrawn):
             run = int(maps.run[index])
             one = self._run(run, {name: str(column[index]) for name, column in columns.items()})
-            self._positions[one.origin] = int(index)
+            self._positions[one.shown] = int(index)
             one.path = one.name
             if (entry := self._imported.get(run)) and entry.digest:
                 one.path, one.stamp, one.contents = entry.path, entry.stamp, entry.contents()
@@ -102,14 +107,16 @@ class KeptRuns:
             one = self._run(it["run"], {name: str(v) for name, v in it["parameters"].items()})
             if it["run"] not in counted:  # and not only withdrawn
                 one.fault = "it has not counted there, so its rate is missing here too."
-            runs += [one] * (one.origin not in self._positions)
+            runs += [one] * (one.shown not in self._positions)
         return runs
 
     def _run(self, run: int, inputs: dict[str, str]) -> Finished:
-        origin = f"{self._study['name']}-{self._study['study_id']}/{run}"
+        """Its origin is the first study of a chain, so it is one run by whichever way it comes."""
+        entry = self._imported.get(run)
+        origin = entry.origin if entry and entry.origin else f"{origin_in(self._study)}{run}"
         one = Finished(f"run {run} of {self._directory}", "", origin, {}, inputs, origin=origin)
         one.digest = hashlib.sha256(origin.encode()).hexdigest()[:32]
-        if (entry := self._imported.get(run)) and entry.name:
+        if entry and entry.name:
             one.name, one.digest = entry.name, entry.digest or one.digest
         return one
 
@@ -123,7 +130,7 @@ class KeptRuns:
         return contents_from(arrays)
 
     def _steps(self, field: dict[str, Any], found: Finished, first: int, end: int) -> Iterator[Any]:
-        values = self._values(field)[self._positions[found.origin]]
+        values = self._values(field)[self._positions[found.shown]]
         at_once = max(1, _VALUES_AT_ONCE // field["cells"])
         for step in range(first, min(end, field["steps"]), at_once):
             yield from np.asarray(

@@ -24,7 +24,7 @@ from quorra._samples import Table
 from quorra.errors import BadInput, QuorraError, RunsFailed
 from quorra.feed import import_files, import_keys, import_timing
 from quorra.feed.import_files import Finished, Row, warn
-from quorra.feed.import_kept import KeptRuns
+from quorra.feed.import_kept import KeptRuns, origin_in
 from quorra.feed.import_matching import Matching
 from quorra.feed.import_record import FOLDER, Entry, Record, begin_attempts, without_the_taken
 from quorra.feed.import_servers import take_servers
@@ -553,6 +553,9 @@ class _ImportOfKept(_Import):
 
     def _rows_without_files(self, *_: Any) -> list[Finished]:
         missing = self._kept.missing() if self._weights else []
+        if self._job["has_begun"]:  # its own runs may come back, and it has their rates
+            own = origin_in(self._api().json("/v1/study"))
+            missing = [one for one in missing if not one.origin.startswith(own)]
         for one in missing:
             one.inputs = as_inputs(one.inputs or {}, ["file"])
         return missing
