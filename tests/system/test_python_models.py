@@ -2,9 +2,12 @@
 
 import contextlib
 import functools
+import importlib
+import multiprocessing
 import re
 import sqlite3
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -26,13 +29,16 @@ from system.test_python_study import pool
 KEYS: dict[str, Any] = {"cells": 2, "fields": {"depth": {"keep_values": True}}}
 KEYS["server"] = {"ranks": 1, "coordinators": 1, "etcd_members": 1}
 PRELUDE = """
-import collections, dataclasses, datetime, enum, functools, logging, threading, types
-import numpy as np, pandas, scipy.interpolate, scipy.stats, xarray
+import collections, dataclasses, datetime, enum, functools, logging, re, threading, types
+import numpy as np, pandas, scipy.interpolate, scipy.spatial, scipy.stats, xarray
 """
 MODELS = [
     "@functools.cache\ndef g(q): return q * N\ndef f(x): return g(x)",
     "@np.vectorize\ndef g(q): return q * N\ndef f(x): return g(x)",
     "g = functools.partial(max, N)\ndef f(x): return g(x)",
+    "def g(n, x): return n * x\nf = functools.update_wrapper(functools.partial(g, N), g)",
+    "import helper\ndef g(given): return given.FACTOR\ndef f(x): return helper.timed(g)(helper)",
+    "from numpy import sqrt\ndef f(x): return sqrt(x) * N",
     "import helper\n@helper.timed\ndef f(x): return x * N",
     "import helper\ndef f(x): return x * helper.FACTOR",
     "from helper import scaled\ndef f(x): return scaled(x)",
@@ -54,8 +60,14 @@ MODELS = [
             "datetime.timedelta(N), np.random.default_rng()",
             "scipy.interpolate.interp1d([0, 1], [0, N])",
             "scipy.stats.norm(N)",
+            "scipy.spatial.KDTree(np.arange(100).reshape(50, 2) * N)",
+            "scipy.interpolate.InterpolatedUnivariateSpline(range(9), np.arange(9) ** N)",
+            "xarray.Dataset({'bed': ('x', [0.5])}, attrs={'roughness': N})",
+            "xarray.DataArray([0.5], attrs={'roughness': N})",
+            "re.compile('N')",
         ]
     ),
+    "class C:\n  @functools.cache\n  def __call__(self): return N\ng = C()\ndef f(x): return g()",
     "@dataclasses.dataclass\nclass C:\n  n: int\n  def run(self): return self.n\nf = C(N).run",
     "class C:\n  @property\n  def n(self): return N\n  def __call__(self): return self.n\nf = C()",
 ]
@@ -83,6 +95,36 @@ def defined(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Any]:
 def test_an_edit_shows_and_a_new_start_does_not(defined: Any, text: str) -> None:
     first, again, edited = (model_of(defined(text, number)) for number in (1, 1, 2))
     assert first.digest == again.digest != edited.digest and not first.unseen
+
+
+def test_a_relative_import_within_the_function_is_followed(defined: Any) -> None:
+    Path("river").mkdir()
+    importlib.invalidate_caches()
+    text = "__package__ = 'river'\ndef f(x):\n  from .physics import factor\n  return x * factor"
+
+    def digest(factor: int) -> str:
+        Path("river/physics.py").write_text(f"factor = {factor}")
+        return model_of(defined(text, 1)).digest
+
+    assert digest(1) == digest(1) != digest(2)
+
+
+def test_a_function_that_numpy_hides_is_asked_about(defined: Any) -> None:
+    text = "g = np.frompyfunc(lambda q: q * N, 1, 1)\ndef f(x): return g(x)"
+    assert model_of(defined(text, 1)).unseen == ["g (ufunc)"]
+
+
+@pytest.mark.xfail(strict=True, reason="Study.map misses these changes")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "import helper\nhelper.OTHER = 1 * N\ndef f(x):\n  import helper\n  return helper.OTHER",
+        "S = {N: 0, 3 - N: 0}\ndef f(x): return [*S]",
+        "S = threading.local()\nS.n = N\ndef f(x): return S.n",
+    ],
+)
+def test_a_change_that_is_in_no_code_or_copy_shows(defined: Any, text: str) -> None:
+    assert model_of(defined(text, 1)).digest != model_of(defined(text, 2)).digest
 
 
 def test_the_function_itself_is_compared_even_if_it_is_installed() -> None:
@@ -152,6 +194,30 @@ def test_a_worker_from_before_an_edit_makes_no_run(monkeypatch: pytest.MonkeyPat
         with pool(load) as fresh:
             study.map(scaled, [[1.0], [2.0]], executor=fresh)
         assert sorted(study.maps.depth_values[:, 0, 0].values) == [100, 200]
+
+
+FILLED: dict[str, int] = {}
+
+
+def fill(factor: int) -> None:
+    FILLED["factor"] = factor
+
+
+def scaled_as_filled(x: Any) -> Any:
+    return np.full(2, x[0] * FILLED["factor"])
+
+
+def test_an_initializer_may_fill_a_dictionary_and_is_compared_in_its_place() -> None:
+    def run(sample: float, factor: int) -> None:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("fork"), fill, (factor,)) as one:
+            study.map(scaled_as_filled, [[sample]], executor=one)
+
+    with quorra.Study("study", **KEYS) as study:
+        run(1, 10)
+        run(2, 10)
+        with pytest.raises(quorra.BadInput, match="initializer"):
+            run(3, 20)
+        assert sorted(study.maps.depth_values[:, 0, 0].values) == [10, 20]
 
 
 def test_a_study_with_the_digest_of_release_0_6_goes_on() -> None:

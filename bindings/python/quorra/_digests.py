@@ -6,6 +6,7 @@ name. journal/bugs/a-study-misses-a-change-of-its-function.md says why these are
 
 from __future__ import annotations
 
+import copyreg
 import ctypes
 import dis
 import functools
@@ -13,6 +14,7 @@ import hashlib
 import importlib.util
 import inspect
 import io
+import itertools
 import sys
 from pathlib import Path, PurePath
 from types import CodeType, FunctionType, MappingProxyType, ModuleType
@@ -48,6 +50,16 @@ def digest_of(value: Any) -> str:
     return model_of(value).digest
 
 
+def filled_by(initializer: Any) -> list[str]:
+    """The empty globals that a pool's initializer names, and so may fill."""
+    if not inspect.isfunction(initializer):
+        return []
+    named = {
+        it: initializer.__globals__.get(it) for it in _names(initializer.__code__, "LOAD_GLOBAL")
+    }
+    return [name for name, it in named.items() if type(it) in (dict, list, set) and not it]
+
+
 def _scope_of(function: Any) -> Any:
     """Its own module's code is followed even if that is installed."""
     while isinstance(function, functools.partial):
@@ -68,9 +80,34 @@ def _codes(code: CodeType) -> Iterator[CodeType]:
         yield from _codes(inner)
 
 
-def _names(code: CodeType, *operations: str) -> list[str]:
+def _steps(code: CodeType) -> list[dis.Instruction]:
     steps = (step for one in _codes(code) for step in dis.get_instructions(one))
-    return [*dict.fromkeys(step.argval for step in steps if step.opname in operations)]
+    return [step for step in steps if step.opname != "EXTENDED_ARG"]
+
+
+def _names(code: CodeType, *operations: str) -> list[str]:
+    return [*dict.fromkeys(step.argval for step in _steps(code) if step.opname in operations)]
+
+
+def _used_whole(code: CodeType) -> set[str]:
+    """The variables and attributes of which it does not only take an attribute."""
+    attributes = "LOAD_ATTR", "LOAD_METHOD"
+    return {
+        step.argval
+        for step, following in itertools.pairwise(_steps(code))
+        if step.opname in ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_DEREF", *attributes)
+        if following.opname not in attributes
+    }
+
+
+def _imports(code: CodeType, package: str) -> list[str]:
+    """A relative import stands for the whole `package`."""
+    steps = _steps(code)
+    return [
+        package if level.argval else step.argval
+        for level, step in zip(steps, steps[2:])
+        if step.opname == "IMPORT_NAME"
+    ]
 
 
 def _is_the_users(module: ModuleType | None) -> bool:
@@ -134,7 +171,7 @@ class _Walk:
         if kind is FunctionType:
             return self._function(value, name)
         if isinstance(value, ModuleType):
-            return self._module(value, ())
+            return self._module(value)
         if isinstance(value, type):
             return self._class(value)
         if isinstance(value, property):
@@ -149,6 +186,15 @@ class _Walk:
             return _bytes_in(value._name) if Path(value._name).is_file() else value._name
         if isinstance(value, np.vectorize):
             return each(value.pyfunc, value.otypes, value.signature)
+        if kind is functools.partial:  # which may also say that it wraps its function
+            return each(value.func, value.args, value.keywords)
+        if kind is np.ufunc and value.__name__.endswith("(vectorized)"):
+            raise TypeError("numpy.frompyfunc hides its function")
+        if kind.__module__.startswith("scipy."):  # a copy of these has memory that was never set
+            if hasattr(value, "query_ball_tree"):
+                return each(kind, value.data, value.boxsize)
+            if hasattr(value, "derivatives") and hasattr(value, "get_coeffs"):
+                return each(kind, value.get_knots(), value.get_coeffs(), value.ext)
         is_ours = _is_the_users(sys.modules.get(kind.__module__))
         if not is_ours and kind.__module__.startswith(_INERT):
             return kind.__qualname__
@@ -159,8 +205,9 @@ class _Walk:
         if isinstance(value, (classmethod, staticmethod)):
             return each(value.__func__)
         if not is_ours and hasattr(kind, "__array__"):
-            return self._array(value, name)
-        recipe = value.__reduce_ex__(4)  # all that a copy of it would get
+            return self._array(value, name), each(dict(getattr(value, "attrs", {})))
+        reducer = copyreg.dispatch_table.get(kind, lambda it: it.__reduce_ex__(4))
+        recipe: Any = reducer(value)  # all that a copy of it would get
         if isinstance(recipe, str):
             return recipe
         return each(kind, *recipe[:3], *([*one] for one in recipe[3:5] if one))
@@ -180,11 +227,7 @@ class _Walk:
         if hasattr(value, "iloc"):
             labels += [it.tolist() for it in value.axes]
         elif hasattr(value, "coords"):
-            labels += [
-                value.dims,
-                {it: one.values for it, one in value.coords.items()},
-                value.attrs,
-            ]
+            labels += [value.dims, {it: one.values for it, one in value.coords.items()}]
         return array.shape, str(array.dtype), contents, self.digest(labels, name)
 
     def _function(self, function: FunctionType, name: str) -> Any:
@@ -209,11 +252,12 @@ class _Walk:
             if variable in scope and variable not in {*self.blanks, "__name__"}:
                 used[variable] = scope[variable]
         mentioned = [it for one in _codes(code) for it in (*one.co_names, *one.co_consts)]
+        whole = _used_whole(code)
         self._depth += 1
         try:
             digests = {
-                variable: _hashed(self._module(value, mentioned))
-                if isinstance(value, ModuleType)
+                variable: _hashed(self._module(value, mentioned, whole))
+                if isinstance(value, ModuleType) and variable not in whole
                 else self.digest(value, variable)
                 for variable, value in used.items()
             }
@@ -221,7 +265,7 @@ class _Walk:
             self._depth -= 1
         if not self._depth:
             self.parts |= {it: _hashed(digest) for it, digest in digests.items()}
-        imports = [self._source(it or scope["__package__"]) for it in _names(code, "IMPORT_NAME")]
+        imports = [*map(self._source, _imports(code, scope.get("__package__") or "__main__"))]
         own = code, function.__defaults__, function.__kwdefaults__, vars(function)
         return self.digest(own, name), sorted(digests.items()), imports
 
@@ -233,15 +277,17 @@ class _Walk:
         functions = filter(inspect.isfunction, [*scope.values()])
         return any(variable in _names(one.__code__, "STORE_GLOBAL") for one in functions)
 
-    def _module(self, module: ModuleType, mentioned: Collection[Any], above: Any = ()) -> Any:
-        """Those of its variables that are `mentioned`, or else all."""
+    def _module(
+        self, module: ModuleType, mentioned: Any = (), whole: Collection[str] = (), above: Any = ()
+    ) -> Any:
+        """Its variables that are `mentioned`, or else all, as of a module that is used `whole`."""
         if module in above or not _is_the_users(module):
             return module.__name__
         if str(getattr(module, "__file__", "")).endswith(".so"):
             return _bytes_in(str(module.__file__))
         names = [name for name in vars(module) if not name.startswith("__")]
         return [
-            (name, self._module(value, mentioned, (module, *above)))
+            (name, self._module(value, () if name in whole else mentioned, whole, (module, *above)))
             if isinstance(value := vars(module)[name], ModuleType)
             else (name, self.digest(value, f"{module.__name__}.{name}"))
             for name in sorted([it for it in names if it in mentioned] or names)
@@ -277,7 +323,9 @@ class _Walk:
         members = {
             name: value
             for name, value in vars(kind).items()
-            if inspect.isfunction(value) or not name.startswith(("__", "_abc_"))
+            if inspect.isfunction(value)
+            or name == "__call__"
+            or not name.startswith(("__", "_abc_"))
             if not inspect.ismemberdescriptor(value)
         }
         digests = [

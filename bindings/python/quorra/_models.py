@@ -13,7 +13,7 @@ import numpy as np
 
 from quorra import _old_digests
 from quorra._api import Api
-from quorra._digests import Model, digest_of, model_of
+from quorra._digests import Model, digest_of, filled_by, model_of
 from quorra.errors import BadInput
 
 _FUNCTION, _VARIABLE, _UNSEEN = "the function and all that it uses", "the variable ", "the rest"
@@ -57,7 +57,7 @@ def one_model(
     api: Api, function: Callable[..., Any], ids: Any, executor: Executor | None, is_same: bool
 ) -> Iterator[Expected]:
     """Raises BadInput unless it is the model whose runs have counted. Make its calls within."""
-    now = model_of(function)
+    now = model_of(function, filled_by(getattr(executor, "_initializer", None)))
     model = _before_its_calls.get(now.digest, now)
     _offer(api, function, model, np.asarray(ids, np.int64), executor, is_same)
     expected = Expected(() if is_same else (model.digest, now.digest), model.blanks | now.blanks)
