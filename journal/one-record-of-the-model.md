@@ -26,6 +26,18 @@ The ledger lists every input by name and digest, and `ModelFiles::objection_to` 
 - The first launch reads up to 2 GiB of each shared place, and each attempt examines each recorded file there.
 - A trial's output in a shared file must be emptied, unless it has a log's name.
 
+### Measured
+
+These figures compare release 0.6.0 with all of the launcher's changes together, so they do not single out the record. The builds took turns on four cores of a machine that other work had saturated.
+
+| Workload | 0.6.0 | With the record |
+|---|---|---|
+| `swarm`, with 1,000 runs that end at once, 16 at a time: runs a second | 51.4, 63.7, 60.9 | 62.9, 59.0, 52.6 |
+| 200 runs, each with its own `rain/{run}.csv`: the launcher's processor time for each, in one trial | 203 ms | 210 ms |
+| 200 runs that share a folder of 1,900 files: the same | 62 ms | 59 ms |
+
+The medians of `swarm` differ by 3%, and the trials of one build by a fifth. So no cost shows, but one of a tenth could hide in that noise. Every answer of `swarm` was right. The changes to the file system for each run were not counted.
+
 ## What is still not compared
 
 Installed software, and files whose absolute paths a solver computes, would need a tracer. The bounds on shared folders and on the runs' own data keep each attempt's check and the ledger's list small. [The guide](../docs/guide/launcher.md#one-model-in-each-map) gives them.

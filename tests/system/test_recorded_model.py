@@ -291,3 +291,16 @@ def test_a_script_may_spell_the_paths_of_files_that_it_only_writes(
     lines += "logging.error(run)\nsend(run)"
     cluster = study_with_script(make_cluster, ONLY_WRITES.format(tmp_path), lines)
     assert "2 of 2 runs counted" in cluster.run().stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only files' paths are recorded")
+def test_an_edit_in_a_folder_that_a_script_spells_is_refused(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = study_of(make_cluster, f'os.chdir("{tmp_path}/dem")\nsend(open("height").read())')
+    (tmp_path / "dem").mkdir()
+    (tmp_path / "dem/height").write_text("1")
+    cluster.run()
+    (tmp_path / "dem/height").write_text("22")
+    extend(cluster, 3)
+    assert set(sent(cluster)) == {1}
