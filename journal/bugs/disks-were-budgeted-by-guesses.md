@@ -26,6 +26,8 @@
 
 **Found on the way.** A download counted as progress when its bytes arrived, even if they were never written. So a rank whose disk hung had its timer set back whenever its source changed. Only written bytes count now.
 
+**What failed.** At first the reserve for a first checkpoint was kept from the first run on, and was as large as the log. But that count is not due for 128 runs. So a study of 110 runs along one river stopped for good at run 83, with half of each disk free, and a repair wanted twice the shard's size. A model's test of the change found it. That room is now kept only once the count can fall due.
+
 **What remains.** Beyond the memory for records, a late shard on full disks still cannot be read. A checkpoint's table still lists dry summaries, and the plan leaves it out.
 
 **Cost.** Each holding in a report has 16 bytes more, and the leader adds them up at each step. A rank stops taking runs sooner if one shard is far larger than the others.

@@ -75,6 +75,23 @@ TEST(MeasuredDisk, ABusyShardIsCountedWhileThereIsRoomTo) {
   EXPECT_THAT(study.query().manifest, testing::SizeIs(shape.runs));
 }
 
+// Its runs are too few for a count, so a disk needs room for little more than their log.
+TEST(MeasuredDisk, NoRoomIsKeptForAFirstCountThatIsNotDue) {
+  Shape shape = river_study(1);
+  shape.runs = 100, shape.runs_worth_a_state = 128;
+  SimulatedStudy study(shape);
+  study.complete_runs(0, 50);
+  uint64_t fullest = 0;
+  for (RankMachine& rank : study.ranks) fullest = std::max(fullest, rank.disk().used_bytes());
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = fullest * 5 / 2;
+  study.world.run_for(6s);
+  study.complete_runs(50, 90);
+  study.ranks[0].cut_power();
+  study.complete_runs(90, 100);
+  study.await("the repair to end", [&] { return study.status().fully_replicated; });
+  EXPECT_THAT(study.query().manifest, testing::SizeIs(100));
+}
+
 TEST(MeasuredDisk, AStudyThatWaitsForRoomBeginsNoCopyOfItsBusyShardThatCannotFit) {
   SimulatedStudy study(river_study(1));
   study.complete_runs(0, 100);
