@@ -76,9 +76,11 @@ TEST_F(Moving, CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging) {
   study.world.run_for(200ms);
   study.submit({protocol::Drain{study.ranks[0].name()}});
   const auto is_noticed = [&] { return is_slow(study, hung); };
-  ASSERT_FALSE(study.world.run_until(is_noticed, 20s)) << "no leader lasts long enough by itself";
-  study.leader()->start();
-  study.await("it to be called slow", is_noticed, 20s);
+  for (int change = 0; change < 2; ++change) {
+    ASSERT_FALSE(study.world.run_until(is_noticed, 10s)) << "it must take all three leaders";
+    study.leader()->start();
+  }
+  study.await("it to be called slow", is_noticed, 15s);
 }
 
 TEST_F(Moving, SourceThatHangsIsExchangedForAnother) {
