@@ -610,3 +610,42 @@ def test_a_rank_logs_the_disk_that_the_plan_gives_it(make_cluster: MakeCluster) 
     cluster = make_cluster({"cells": 50_000, "error": 0.5, "runs": {"count": 4000}}).up()
     logged = re.findall(r"need up to ([\d.]+) MB", (cluster.dir / "logs/rank-0.log").read_text())
     assert float(logged[0]) * 1e6 == pytest.approx(plan_of(cluster)["rank_disk_bytes"], rel=0.01)
+
+
+_WIDE_FLOOD = """
+import sys, numpy, quorra
+depths = numpy.random.default_rng(1).uniform(0, 5000, (2, 1_000_000)).astype("float32")
+with quorra.attach(numpy.arange(1_000_000), dir=sys.argv[1], run=0) as writer:
+    writer.declare_footprint(1_000_000)
+    for step in range(writer.steps):
+        writer.send("depth", step, depths[step % 2])
+"""
+
+
+# It is not strict, since a rank that is slow may give some of the run to others.
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="the plan has room only for a usual run's records"
+)
+def test_one_run_far_wider_than_planned_fits_in_the_most_memory(make_cluster: MakeCluster) -> None:
+    depth = {"absolute_error": 0.01, "outside": 0, "expected_range": [0, 3], "wet_share": 0.01}
+    cluster = make_cluster(
+        {
+            "cells": 3_000_000,
+            "steps": 120,
+            "fields": {"depth": depth},
+            "runs": {"count": 100},
+            "server": {"ranks": 3, "threads": 1},
+        }
+    ).up()
+    cluster.wait_until_healthy()
+    flood = [sys.executable, "-c", _WIDE_FLOOD, str(cluster.dir)]
+    subprocess.run(flood, env=cluster.environment, timeout=120, check=True)
+    cluster.wait_for(
+        lambda status: status["fully_replicated"]
+        and not any(node.get("handoffs") for node in status["nodes"]),
+        "every copy of the run",
+    )
+    for rank in cluster.nodes("rank"):
+        status = Path(f"/proc/{rank['pid']}/status").read_text()
+        peak = 1024 * int(re.findall(r"VmHWM:\s*(\d+)", status)[0])
+        assert peak <= plan_of(cluster)["rank_most_memory_bytes"]
