@@ -21,7 +21,7 @@ import pytest
 import quorra
 from support.cluster import Cluster, MakeCluster, private_network, send_signal, wait_until
 from support.given_values import SERVER, lockgate_like
-from support.mounts import needs_mounts
+from support.mounts import needs_mounts, small_disk
 from support.studies import HOST, plan_of
 from support.synthetic import Ensemble
 from support.viewer import Viewer
@@ -649,3 +649,33 @@ def test_one_run_far_wider_than_planned_fits_in_the_most_memory(make_cluster: Ma
         status = Path(f"/proc/{rank['pid']}/status").read_text()
         peak = 1024 * int(re.findall(r"VmHWM:\s*(\d+)", status)[0])
         assert peak <= plan_of(cluster)["rank_most_memory_bytes"]
+
+
+@needs_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first count waits for 128 runs")
+def test_a_busy_shard_is_first_counted_while_there_is_room_to(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    ensemble = Ensemble("valley", 10_000, 240, footprint=7500)
+    depth = {"absolute_error": 1.5, "outside": 0, "expected_range": [0, 3], "wet_share": 0.02}
+    cluster = make_cluster(
+        {
+            "cells": 491_520,
+            "steps": 240,
+            "fields": {"depth": depth},
+            "runs": {"count": 200, "concurrency": 4, "footprint_share": 0.02},
+            "server": {"ranks": 1, "replicas": 1, "threads": 1},
+        }
+    )
+    with small_disk(tmp_path / "disk", 35e6) as disk:
+        try:
+            cluster.up("--data-dir", disk)
+            counted, progress_at = 0, time.monotonic()
+            with solvers(cluster, ensemble, 200, 1):
+                while counted < 200 and time.monotonic() - progress_at < 15:
+                    time.sleep(1)
+                    if (now := cluster.status()["committed"] or 0) > counted:
+                        counted, progress_at = now, time.monotonic()
+            assert counted == 200, cluster.status()["waiting_for"]
+        finally:
+            cluster.kill_everything()
