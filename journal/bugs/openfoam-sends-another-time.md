@@ -8,6 +8,6 @@
 
 **Fix.** A case that outlasts a study without times is refused. Spreading the steps would be a guess, and would mix two meanings in a stored study. A field that appears after the function objects were constructed is checked like any other result.
 
-**What remains.** A function object that makes a field of its own in its constructor, and is listed before Quorra's, is still taken for the solver. By their headers, `energyTransport` and `stabilityBlendingFactor` do that. Neither was tried.
+**What remains.** A function object that makes a field of its own in its constructor, and is listed before Quorra's, is still taken for the solver. `stabilityBlendingFactor` does that, and an expected failure shows it. By its header, so does `energyTransport`.
 
 **Test.** `test_a_study_without_times_is_not_given_the_start_of_a_longer_case` and `test_a_field_is_out_of_date_if_what_it_is_made_from_is`.

@@ -8,6 +8,7 @@ import pytest
 
 from support.cluster import BUILD
 from support.mounts import needs_mounts
+from support.open_bugs import is_open
 
 pytestmark = needs_mounts
 
@@ -52,3 +53,9 @@ def test_a_study_that_was_never_read_is_exported_to_another_disk(tmp_path: Path)
 def test_a_study_starts_with_the_weights_that_it_accepted_there(tmp_path: Path) -> None:
     edit = "withdraw 8; quorra reweight study.toml"
     assert_exported_after(f"fill; {edit}; quorra down; quorra up study.toml", tmp_path)
+
+
+@is_open("`quorra.open` writes maps.nc in the directory of a stopped study")
+def test_a_stopped_study_is_opened_in_python(tmp_path: Path) -> None:
+    opens = "/usr/bin/python3 -c 'import quorra; quorra.open(\"disk/study\").peak.load()'"
+    assert_exported_after(f"quorra down; fill; {opens}", tmp_path)

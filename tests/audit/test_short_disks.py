@@ -6,12 +6,15 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from errno import EDQUOT
 from pathlib import Path
 from typing import Any, Mapping
 
+import numpy as np
 import pytest
 
+import quorra
 from audit.lab.scenario import assert_promises_hold
 from audit.rig.rig import why_not_isolated
 from support.cluster import (
@@ -25,6 +28,7 @@ from support.cluster import (
 )
 from support.given_values import lockgate_like
 from support.mounts import Mount, fill, kept_full, needs_mounts
+from support.open_bugs import is_open_but_not_run
 from support.preload import HOLD, preload
 from support.studies import HOST, check_live, plan_of, play, synthetic_study
 from support.synthetic import Ensemble
@@ -435,3 +439,36 @@ def test_the_draft_of_a_killed_export_makes_way_for_the_next(make_cluster, mount
                 first.kill()
     cluster.quorra(*export)
     assert [file.name for file in (tmp_path / "small").iterdir()] == ["flood.nc"]
+
+
+@needs_mounts
+@is_open_but_not_run("late runs that outgrow the memory for records", "it takes gigabytes")
+def test_maps_stay_readable_when_disks_fill_in_turn_behind_many_runs(
+    tmp_path: Path, mount: Mount
+) -> None:
+    fields, runs = {"depth": {"outside": 0, "absolute_error": 0.01}}, {"concurrency": 48}
+    keys = {"cells": 240_000, "steps": 256, "fields": fields, "runs": runs, "server": {"ranks": 3}}
+    flooded = np.arange(15_000)  # the first three shards, one of each rank
+    depths = np.random.default_rng(1).uniform(0, 300, (17, len(flooded))).astype("float32")
+    with Spread(tmp_path, mount, keys) as study:
+
+        def flood(run: int) -> None:
+            with quorra.attach(flooded, dir=study.dir, run=run) as writer:
+                writer.declare_footprint(len(flooded))
+                for step in range(256):
+                    writer.send("depth", step, depths[(step + run) % 17])
+
+        def leave_2_mb(disk: Path) -> bool:
+            size = f"remount,size={shutil.disk_usage(disk).used + 2_000_000}"
+            return subprocess.run(["mount", "-o", size, disk], capture_output=True).returncode == 0
+
+        study.start(4000e6)
+        flood(0)
+        wait_until(lambda: leave_2_mb(study.disks[0]), "a full disk")
+        with ThreadPoolExecutor(48) as pool:
+            list(pool.map(flood, range(1, 49)))  # the other two ranks keep the first's part
+        for disk in study.disks[1:]:
+            wait_until(lambda: leave_2_mb(disk), "a full disk")
+        time.sleep(8)  # a rank measures its disk every 5 s
+        route = "/v1/maps/depth?statistics=p50&steps=0"
+        assert within(30, lambda: Viewer(study).request(route)[0] == 200), study.describe()

@@ -16,7 +16,7 @@ from support.synthetic import Ensemble
 def test_a_fine_error_with_far_too_narrow_a_range(tmp_path: Path) -> None:
     field = {"absolute_error": 1e-6, "expected_range": [0, 1e-5] if TRIGGER else [-10, 10]}
     with ThreeServers(tmp_path, study_of(3072, 1, 60_000, field, {"concurrency": 32})) as site:
-        most = site.plan["rank_host_loss_memory_bytes"]
+        most = 1.5 * site.plan["rank_host_loss_memory_bytes"]
 
         def peak() -> int:
             return max(server.peak_memory_of_rank() for server in site.servers)

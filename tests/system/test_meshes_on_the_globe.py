@@ -12,6 +12,7 @@ from osgeo import gdal, ogr
 import quorra
 from support.cluster import QUORRA, Cluster, MakeCluster
 from support.exports import export
+from support.open_bugs import is_open
 from system.test_feed_preview import preview
 from system.test_solvers_meshes import netcdf
 
@@ -94,6 +95,20 @@ def test_a_grid_round_a_pole_has_each_cell_in_its_place(
     assert (abs(wrapped(maps.cell_x.values - x.ravel()))[abs(y.ravel()) < 88] < 10).all()
     with quorra.open(cluster.up().dir) as live:
         assert np.allclose(live.cell_x.values, maps.cell_x.values)
+
+
+@is_open("a cell's sides are drawn straight in longitude and latitude")
+def test_a_cell_next_to_a_pole_has_its_shape(make_cluster: MakeCluster) -> None:
+    def on_the_globe(a: Any, b: Any) -> tuple[Any, Any]:
+        return np.degrees(np.arctan2(b, a)), 90 - np.hypot(a, b)
+
+    a, b = np.meshgrid(*[2 * (np.arange(7) - 3.0)] * 2)
+    x, y = on_the_globe(a, b)
+    cluster = study_of(make_cluster, 49)
+    curved_grid(cluster.home / "a.nc", x, np.minimum(y, 89.999))
+    # Well within the east side of each cell, which is 1 from its centre.
+    found, _ = pixels_at(cluster, 0.1, *on_the_globe(a + 0.7, b + 0.01))
+    assert found.ravel().tolist() == [*range(49)]
 
 
 def belt(west: float) -> tuple[Any, Any, Any]:

@@ -9,6 +9,7 @@ import pytest
 
 import quorra
 from support.cluster import ROOT, Cluster
+from support.open_bugs import is_open
 from support.openfoam import (
     dam_break,
     edit_controls,
@@ -92,6 +93,17 @@ def test_a_field_is_out_of_date_if_what_it_is_made_from_is(tmp_path: Path):
         found = endings(cluster)
     for reason, complaint in zip(found, expected.values()):
         assert complaint in reason if complaint else not reason
+
+
+@is_open("a field that is made in a constructor is taken for the solver's")
+def test_so_is_one_that_a_function_object_made_as_it_was_constructed(tmp_path: Path) -> None:
+    maker = "stabilityBlendingFactor; field U; result blend; switchCo true; Co1 0; Co2 1"
+    for other in "NonOrtho", "GradCc", "Residuals", "FaceWeight", "Skewness":
+        maker += f"; switch{other} false"
+    runs = [sending("blendedIndicatorU", maker + end) for end in ("", "; timeEnd 0.02")]
+    with short_study(tmp_path, runs) as cluster:
+        fresh, stale = endings(cluster)
+    assert fresh == "" and "has not been computed" in stale, (fresh, stale)
 
 
 def test_example_writes_no_time_directories(tmp_path: Path):

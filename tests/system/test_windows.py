@@ -1,5 +1,6 @@
 """docs/guide/results.md: a window of a grid has the numbers that the whole maps have there."""
 
+import tracemalloc
 from typing import Any, Iterator
 
 import numpy as np
@@ -11,6 +12,7 @@ import quorra
 from quorra._lazy import LazyArray, Selection, with_cell_ids
 from support.cluster import Cluster, MakeCluster
 from support.exports import export
+from support.open_bugs import is_open
 from support.viewer import Viewer
 
 NX, NY, RUNS = 5000, 14, 5  # rows so long that each would be a read of its own
@@ -133,3 +135,16 @@ def test_a_selection_never_lists_the_whole_domain() -> None:
         == (2 * backwards.cell).values.tolist()
         == [0, 2 * cells - 8]
     )
+
+
+@is_open("a dataset's display makes the number of every cell")
+def test_displaying_a_dataset_takes_no_memory_for_each_cell(make_cluster: MakeCluster) -> None:
+    fields = {"depth": {"absolute_error": 0.01, "outside": 0, "wet_share": 0.001}}
+    cluster = make_cluster({"cells": 10_000_000, "steps": 1, "fields": fields}).up()
+    with quorra.open(cluster.dir) as maps:
+        tracemalloc.start()
+        try:
+            assert repr(maps) and maps._repr_html_()
+            assert tracemalloc.get_traced_memory()[1] < 40e6
+        finally:
+            tracemalloc.stop()

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -95,6 +96,32 @@ TEST_P(LyingDisks, RunsThatCountMeanwhileSurviveAPowerCut) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryWay, LyingDisks, testing::ValuesIn(Lie::kKinds));
+
+void start_with_older_sizes_of_the_ledger(bool disks_are_full) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SimulatedStudy study({.seed = seed, .ranks = 3, .runs = 20});
+    study.complete_runs(0, 12);
+    for (RankMachine& rank : study.ranks) {
+      if (disks_are_full) rank.disk().quota = rank.disk().used_bytes();
+    }
+    tell(study, {Lie::kOlderSize, "marks", 1, seed});
+    reboot(study);
+    study.world.run_for(10s);
+    tell(study, {});
+    for (RankMachine& rank : study.ranks) rank.disk().quota = UINT64_MAX;
+    reboot(study);
+    EXPECT_THAT(study.query().manifest, SizeIs(12)) << "seed " << seed;
+  }
+}
+
+TEST(InheritedFiles, ALedgerThatSeemsShortOutlivesAStart) {
+  start_with_older_sizes_of_the_ledger(false);
+}
+
+TEST(InheritedFiles, ALedgerThatSeemsShortOutlivesAStartOnWhollyFullDisks) {
+  known_issue("without a spare file, a start appends at the end that it sees", "no maps",
+              [] { start_with_older_sizes_of_the_ledger(true); });
+}
 
 TEST(InheritedFiles, HandoffsThatCouldNotBeReadOutliveAnyLieThatFollows) {
   for (const bool restarts : {true, false}) {
