@@ -51,7 +51,7 @@ class Machines(Slurm):
         self._stop_daemons()  # which ends every process of the nodes
 
 
-@is_open_but_not_run("the takeover charges a run an attempt", "it takes minutes")
+@is_open_but_not_run("the takeover sometimes charges an attempt", "it takes minutes")
 @pytest.mark.timeout(500)
 def test_the_takeover_costs_no_attempt(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     for name, value in (MPI_ENVIRONMENT | MPI_VARIABLES).items():

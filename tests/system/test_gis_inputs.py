@@ -148,6 +148,20 @@ def test_a_table_may_have_an_address_of_two_lines(cluster: Cluster) -> None:
     assert losses(cluster, "places.csv", text) == {"mill": 12.5}
 
 
+@pytest.mark.xfail(strict=True, raises=quorra.BadInput, reason="the table is refused")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id x y worth\nmill 12 7 0.5\n",
+        "id\tstreet, town\tx\ty\tworth\nmill\tOtley\t12\t7\t0.5\n",
+        "id,x,y,worth\nmill,12,7,0.5\nford,NA,NA,1\n",
+    ],
+    ids=["spaces", "tabs", "NA"],
+)
+def test_a_table_may_be_saved_in_these_ways_too(cluster: Cluster, text: str) -> None:
+    assert losses(cluster, "places.csv", text)["mill"] == 12.5
+
+
 @pytest.mark.parametrize(
     "shape, right",
     [
