@@ -82,10 +82,9 @@ hold = ctypes.CFUNCTYPE(ctypes.c_int)(lambda: inside.set() or forked.wait())
 threading.Thread(target=ctypes.CDLL(None).dl_iterate_phdr, args=[hold, None]).start()
 inside.wait()
 if not (child := os.fork()):
-    run = quorra.attach([0], dir=sys.argv[1], run=1)
-    print(os.getpid(), flush=True)
-    run.abandon("it gives up")
+    quorra.attach([0], dir=sys.argv[1], run=1).abandon("it gives up")
     os._exit(0)
+print(child, flush=True)
 forked.set()
 sys.exit(os.waitpid(child, 0)[1] != 0)
 """
