@@ -7,6 +7,7 @@ import pytest
 
 from audit.lab.scenario import assert_promises_hold
 from audit.rig.site import Site
+from support.cluster import TIMEOUT_S, wait_until
 
 
 @pytest.mark.parametrize(
@@ -71,3 +72,24 @@ def test_a_host_that_only_solvers_hosts_reach_unseats_nobody(site: Site) -> None
         time.sleep(50)  # a silent host is marked after 30 s
         assert [machine.processes() for machine in sound] == before
         assert sound[0].counts(0)
+
+
+def test_one_of_two_server_hosts_drains_its_dead_lender(site: Site) -> None:
+    site.dir = site.local / "D"
+    owner, lender, solvers = site.add("n01", "l01", "s01")
+    owner.must("up", site.file, "--host", "n01")
+    owner.must("invite", "invitation")
+    join = "server", "--invitation", "invitation", "--host"
+    solvers.must(*join, "s01", "--ranks", 0, "--coordinators", 0, "--etcd", 0)
+    lender.start("quorra", *join, "l01", "--foreground", "--dir", site.dir)
+
+    def hosts_of(role: str) -> set[str]:
+        return {node["host"] for node in owner.status()["nodes"] if node["role"] == role}
+
+    wait_until(lambda: any(rank["host"] == "l01" for rank in owner.nodes("rank")), "its rank")
+    assert owner.is_replicated(TIMEOUT_S) and solvers.counts(0, timeout=TIMEOUT_S)
+    time.sleep(3)  # for the roster to learn that it votes
+    lender.off()
+    wait_until(lambda: "l01" not in hosts_of("rank"), "the drain", 1.5 * TIMEOUT_S)
+    assert solvers.counts(1, timeout=TIMEOUT_S)
+    assert owner.manifest() == [0, 1]

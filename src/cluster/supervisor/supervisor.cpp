@@ -211,16 +211,19 @@ void Supervisor::demote_silent_hosts() {
   }
 }
 
-// Of the voters' hosts, so that it is on the side that can go on. Other hosts may answer both
-// sides.
-bool Supervisor::hears_a_majority() const {
+// How many more of these hosts it hears than not.
+std::ptrdiff_t Supervisor::lead_among(const std::set<std::string>& hosts) const {
   const auto heard = [this](const std::string& host) {
     const auto answer = gossip_.last_answered().find(host);
     return host == host_ || (answer != gossip_.last_answered().end() &&
                              loop_.now() - answer->second < kHostSilence / 2);
   };
-  return 2 * std::ranges::count_if(of_voters_, heard) > std::ssize(of_voters_);
+  return 2 * std::ranges::count_if(hosts, heard) - std::ssize(hosts);
 }
+
+// Of the voters' hosts, so that it is on the side that can go on. Other hosts may answer both
+// sides.
+bool Supervisor::hears_a_majority() const { return lead_among(of_voters_) > 0; }
 
 // A batch job drains its host when it is told to stop. If it is killed instead, the first host that
 // is not itself lent does that for it.
@@ -244,6 +247,10 @@ void Supervisor::drain_dead_lenders() {
     return spec.lent || spec.host_config.host == host_ ||
            !unanswered.contains(spec.host_config.host);
   });
+  // Lenders drain no others, so against them the hosts without votes may break a tie.
+  const bool prevails =
+      hears_a_majority() ||
+      (only_lenders_are_silent && lead_among(of_voters_) == 0 && lead_among(present_) > 0);
   std::vector<std::string> dead;
   for (const NodeSpec& spec : hosts) {
     const std::string& host = spec.host_config.host;
@@ -255,7 +262,7 @@ void Supervisor::drain_dead_lenders() {
     const Duration silence = now - unanswered.at(host);
     const bool shares = roster_.is_shared_with(host);
     if ((shares && silence >= kHostSilence / 3 && !roster_.is_running(spec.name)) ||
-        (silence >= kHostSilence && ((shares && only_lenders_are_silent) || hears_a_majority()))) {
+        (silence >= kHostSilence && ((shares && only_lenders_are_silent) || prevails))) {
       dead.push_back(host);
     }
   }

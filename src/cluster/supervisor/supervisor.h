@@ -38,6 +38,7 @@ class Supervisor {
   void demote_silent_hosts();
   bool can_do_without(const std::string& host) const;
   void drain_dead_lenders();
+  std::ptrdiff_t lead_among(const std::set<std::string>& hosts) const;
   bool hears_a_majority() const;
   void trim_logs();
 
