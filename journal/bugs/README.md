@@ -63,6 +63,7 @@ The pages are grouped by the component in which the bug showed.
 - [An earlier commit's ledger was taken for a damaged one](earlier-ledger-is-taken-for-damaged.md)
 - [etcd could not make its folder again on a full disk](etcd-cannot-remake-its-folder.md)
 - [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)
+- [In a saturated study, the proposal was the last to give up on a slow rank](the-proposal-is-the-last-to-give-up-a-slow-rank.md)
 - [Losing the larger of two hosts lost the study](larger-of-two-hosts-cannot-be-replaced.md)
 - [Lowering `replicas` kept the extra copies](lowering-replicas-keeps-the-extra-copies.md)
 - [No leader was elected after an etcd with a password was restored](restored-etcd-holds-an-old-token.md)
@@ -74,6 +75,7 @@ The pages are grouped by the component in which the bug showed.
 - [The high-water mark could trail the growth of a study](trailing-mark-hides-that-study-grew.md)
 - [The high-water mark lacked a run that had just been acknowledged](witness-trails-the-acknowledgment.md)
 - [The high-water mark stopped silently, and a rollback went unnoticed](unwritten-mark-hides-rollback.md)
+- [The leader acknowledged a run that it knew to have one copy](a-run-with-a-lost-copy-is-acknowledged.md)
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
 - [The status crashed the leader as a rank with a full disk joined](status-crashes-leader-as-full-rank-joins.md)
 - [The status said "fully replicated" as a second host arrived](fully-replicated-as-second-host-arrives.md)
@@ -87,11 +89,13 @@ The pages are grouped by the component in which the bug showed.
 
 - [A bad sector in `roster/` or `witness/` kept a study from starting](bad-sector-in-small-file-stops-start.md)
 - [A bad sector in a lock's file kept a study from starting](bad-sector-in-lock-stops-start.md)
+- [A block of another record passed its checksums, and was counted](a-misplaced-block-is-counted.md)
 - [A checkpoint's range was not checked](checkpoints-range-is-not-checked.md)
 - [A damaged `origin` or `group` needed a person, and other damage went unnoticed](damaged-origin-or-group-needs-a-person.md)
 - [A damaged high-water mark stopped the study, and blamed the ranks](damaged-high-water-mark.md)
 - [A damaged item of the roster stopped the study, and the error blamed something else](damaged-small-file-is-not-named.md)
 - [A generous `handoff_disk` ended every pin](generous-handoff-disk-ends-every-pin.md)
+- [A handoff that had become a run's last copy was not read again](a-last-handoff-is-not-read-again.md)
 - [A hung disk stopped every acknowledgment, and the status said that all was well](hung-disk-stops-runs-in-silence.md)
 - [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
 - [A late shard never asked its keeper again](late-shard-never-asks-its-keeper-again.md)
@@ -103,17 +107,20 @@ The pages are grouped by the component in which the bug showed.
 - [A read error that passed stopped a study, ended a snapshot, or doubled the archives](a-read-error-outlasts-its-fault.md)
 - [A restart of all busy ranks stalled the study](restart-of-all-ranks-stalls-the-study.md)
 - [A restart of some ranks stalled a saturated study](restart-of-some-ranks-stalls-a-saturated-study.md)
+- [A run with over 2 GiB in one shard aborted ranks again and again](a-large-run-aborted-ranks.md)
 - [A slab of over 4 GiB aborted its rank at every checkpoint](slab-of-over-4-gib-aborts-its-rank.md)
 - [A spent quota kills every rank](spent-quota-kills-every-rank.md)
 - [A start on a full disk left no budget for handoffs](start-on-a-full-disk-leaves-no-handoff-budget.md)
 - [A study that was started again on full disks showed no map](restart-on-full-disks-shows-no-map.md)
 - [A trial of the disk left its file](trial-of-a-disk-leaves-its-file.md)
 - [Added ranks did not relieve a spent `kept_disk`](added-ranks-leave-kept-disk-spent.md)
+- [After one server of three was lost, the repair stopped for ever](a-repair-stopped-for-ever.md)
 - [An archive that could not be read was repaired into itself](unreadable-archive-is-repaired-into-itself.md)
 - [An open dataset kept `kept_disk` spent](a-pin-keeps-kept-disk-spent.md)
 - [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
 - [Bad sectors in both copies of a small file kept a host from booting](bad-sectors-in-both-copies-stop-boot.md)
 - [Commits wait for checkpoints that queue behind other work](commits-wait-for-queued-checkpoints.md)
+- [Each restart of a rank that had not caught up left a ledger behind](restarts-pile-up-ledgers.md)
 - [Kept values filled a shared disk](kept-values-fill-a-shared-disk.md)
 - [Kept values of late shards could not be read while the disks were short](kept-values-of-late-shards-cannot-be-read.md)
 - [Late shards cannot be read on short disks](late-shards-cannot-be-read-on-short-disks.md)
@@ -125,6 +132,7 @@ The pages are grouped by the component in which the bug showed.
 - [One hung disk stopped every map while no runs arrived](hung-disk-stops-maps-while-idle.md)
 - [One small file was the only key to the whole study](identity-file-has-no-second-copy.md)
 - [One unreadable block kept a rank out for ever](unreadable-block-is-never-repaired.md)
+- [One wrong answer from the file system made ranks destroy sound files](one-look-destroys-a-sound-file.md)
 - [Ranks deleted their own files when their folder was moved aside](ranks-delete-their-files-in-a-moved-folder.md)
 - [Shards went to and fro between ranks whose disks were tight](shards-go-to-and-fro-on-tight-disks.md)
 - [Short reads made both holders delete sound checkpoints](short-reads-delete-sound-checkpoints.md)
@@ -134,6 +142,7 @@ The pages are grouped by the component in which the bug showed.
 - [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
 - [The spare file was not renewed after a disk's fault](spare-file-is-not-renewed-after-a-fault.md)
 - [Two read errors that passed made a rank drop a sound log](two-read-errors-drop-a-sound-log.md)
+- [Two seconds of read errors made former holders delete a snapshot's only copies](a-former-holder-drops-a-misread-snapshot.md)
 - [With a tolerance, the logs had far more files than planned](tolerance-needs-more-descriptors-than-planned.md)
 - [With kept values, one damaged record stopped a shard for ever](damaged-record-stops-shard-with-kept-values.md)
 - [With three replicas, a full third host stopped every acknowledgment](full-third-host-stops-three-replicas.md)
@@ -149,8 +158,12 @@ The pages are grouped by the component in which the bug showed.
 - [An extension counted a shared disk once for each host](extend-counts-shared-disk-for-each-host.md)
 - [Hosts that shared a disk each planned for all of it](hosts-each-plan-for-a-shared-disk.md)
 - [One lost host ran the others out of memory](failover-ignores-memory.md)
+- [One weighted map of a study with many events took gigabytes](a-weighted-map-took-gigabytes.md)
 - [Raising `runs.count` to what `extend` had already run was refused for want of disk](counted-runs-of-an-extension-need-disk-again.md)
+- [Ranks budgeted their disks by the plan's guess, or by their mean shard](disks-were-budgeted-by-guesses.md)
+- [Runs that all flood one small area were counted one in each epoch](one-river-was-counted-run-by-run.md)
 - [Slow extreme runs spent the overflow budget](slow-extreme-runs-spend-overflow-budget.md)
+- [The plan left out `maps.nc`](the-plan-leaves-out-the-maps-file.md)
 - [The plan left out the links of an exchange of shards](plan-leaves-out-links-of-an-exchange.md)
 - [The plan left out the tables](plan-leaves-out-the-tables.md)
 - [The plan of a weighted study gave the sampling error of equal runs](the-plan-ignored-weights.md)
@@ -161,6 +174,8 @@ The pages are grouped by the component in which the bug showed.
 - [The plan's least memory was too little](plans-least-memory-is-too-little.md)
 - [The status advised a remedy for a full host that was not enough](status-advises-a-second-host-that-cannot-help.md)
 - [With `--hosts`, the disk is not checked](with-hosts-disk-is-not-checked.md)
+- [With a far too fine error, ranks outgrew the plan's most memory](a-fine-error-outgrew-the-memory.md)
+- [With one rank away, a large study stopped for want of memory that it would never use](an-heir-stopped-for-memory-it-would-never-use.md)
 
 ## Estimators and statistics
 
@@ -172,6 +187,7 @@ The pages are grouped by the component in which the bug showed.
 - [A dry cell's stand-in is interpolated](a-dry-cells-stand-in-is-interpolated.md)
 - [A dry mark ranked as its number](a-dry-mark-ranked-as-its-number.md)
 - [A dry mark ranked by a guess](a-dry-mark-ranked-by-a-guess.md)
+- [A dry mark was a number, and each reader guessed its meaning](a-dry-mark-is-a-number.md)
 - [A float at the level is above it](a-float-at-the-level-is-above-it.md)
 - [A freeboard inherited its level's low mark](a-freeboard-inherited-a-low-mark.md)
 - [A rate far below the total was raised](tiny-rate-is-raised.md)
@@ -192,11 +208,13 @@ The pages are grouped by the component in which the bug showed.
 - [Dry ground was supercritical](dry-ground-was-supercritical.md)
 - [Exact moments of subnormal values had a margin of 0](subnormal-moments-have-no-margin.md)
 - [Gauges decided the tolerance](gauges-decide-tolerance.md)
+- [Intervals and bounds did not hold](intervals-and-bounds-that-did-not-hold.md)
 - [Retried runs broke the stated error](retried-runs-break-stated-error.md)
 - [Runs that failed for good broke the stated error](failed-runs-break-stated-error.md)
 - [Small fields shared one dry mark](small-fields-shared-a-dry-mark.md)
 - [The 100-year arrival time was the latest arrival](return-level-of-an-arrival-is-the-latest.md)
 - [The number for dry ground was averaged as a level](dry-ground-is-averaged-as-a-level.md)
+- [The safe end of a field was taken for the dangerous one](the-safe-end-is-taken-for-the-worst.md)
 - [Water that arrived at 0.3 s "exceeded 0.3 s"](time-exceeds-itself.md)
 - [With a heavy-tailed inflow, the shares' margins held half of the time](margins-leave-out-heavy-tails.md)
 
@@ -206,7 +224,6 @@ The pages are grouped by the component in which the bug showed.
 - [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
 - [`quorra down` on another host left solvers running](stop-on-another-host-leaves-solvers.md)
 - [`quorra down` overlooked a host that had just joined only to run solvers](down-overlooks-a-host-that-has-just-joined.md)
-- [A drained rank left with a handoff that it could not read](drained-rank-leaves-with-an-unreadable-handoff.md)
 - [`quorra down` overlooked a run on a drained host](down-overlooks-a-run-on-a-drained-host.md)
 - [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
 - [`quorra down` succeeded though it had told nobody, and the study ran on](down-succeeds-though-no-host-was-told.md)
@@ -236,18 +253,23 @@ The pages are grouped by the component in which the bug showed.
 - [A drain succeeds if no leader answers](a-drain-without-a-leader-succeeds.md)
 - [A drain that had been given up took effect afterwards](drain-that-was-given-up-takes-effect.md)
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
+- [A drain waited for a long run, over a handoff that nobody needed](a-drain-waits-for-a-needless-handoff.md)
 - [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
+- [A drained rank left with a handoff that it could not read](drained-rank-leaves-with-an-unreadable-handoff.md)
 - [A host that could not look was taken to lack the data](host-that-could-not-look-is-taken-to-lack-data.md)
 - [A host that had missed a drain told one rank too many to leave](stale-host-tells-too-many-ranks-to-leave.md)
 - [A host that had missed a start or a stop harmed the others](a-missed-order-harms-other-hosts.md)
 - [A host that had missed new ranks made them again, empty](host-that-missed-more-ranks-makes-them-again.md)
+- [A host that is cut off unseats the others](a-cut-off-host-unseats-the-others.md)
 - [A host that joined by invitation refused every run that needed `cell_area`](invited-host-lacks-cell-measures.md)
 - [A host that returned with an empty disk started a second set of nodes](an-emptied-host-starts-a-second-set-of-nodes.md)
 - [A host was drained while it had the only copies of a replaced rank](drain-succeeds-while-shards-are-missing.md)
+- [A host with a full or failed disk hears no order](a-host-with-a-full-disk-hears-no-order.md)
 - [A job that was killed in its drain returned with fewer ranks](job-killed-in-its-drain-returns-with-fewer-ranks.md)
 - [A job went on draining into hosts that had left](job-drains-into-hosts-that-have-left.md)
 - [A join left an empty folder in the study's directory](join-leaves-an-empty-folder.md)
 - [A join that was killed came back without its rank](killed-join-comes-back-without-its-rank.md)
+- [A joining host ignores the study's fixed ports](a-joining-host-ignores-the-fixed-ports.md)
 - [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)
 - [A process that could not start said nothing](a-process-that-cannot-start-says-nothing.md)
 - [A rank that a drained host replaced was counted as a rank of the study](stale-replacement-outweighs-a-retirement.md)
@@ -265,6 +287,7 @@ The pages are grouped by the component in which the bug showed.
 - [A start waited for ever for a disk that hung](start-waits-for-ever-for-hung-disk.md)
 - [A stop on a host whose clock was ahead overrode the next start](stop-by-a-fast-clock-overrides-the-next-start.md)
 - [A study could be created over one that had just begun](study-is-created-over-another.md)
+- [A study stops in silence for want of a relay](a-study-stops-for-want-of-a-relay.md)
 - [A study that grew from one rank kept one copy](study-grown-from-one-rank-keeps-one-copy.md)
 - [After a drain of its host, `quorra run` had its solvers killed every 2 s](drain-of-the-runs-host-kills-its-solvers-for-ever.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
@@ -314,6 +337,7 @@ The pages are grouped by the component in which the bug showed.
 - [A solver that is given a copy counts in the original](a-solver-given-a-copy-counts-in-the-original.md)
 - [A study that was moved while it ran serves without acknowledged runs](a-study-moved-while-it-ran-serves-without-runs.md)
 - [After a rollback the study waited for a retired rank, which nothing could start](retired-rank-is-needed-after-rollback.md)
+- [An empty study begins where one was lost, and a rollback passes without a home](an-empty-study-begins-where-one-was-lost.md)
 - [One host that missed a restore undid it, or ruined it](host-that-missed-restore-ruins-it.md)
 - [One host whose backup was not put back ruined a restore](forgotten-host-ruins-restore.md)
 - [One host's later backup ruined a restore](later-backup-of-one-host-ruins-restore.md)
@@ -335,6 +359,7 @@ The pages are grouped by the component in which the bug showed.
 - [A host that is off during an edit keeps its old maps](a-host-that-is-off-keeps-old-maps.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
+- [A new reserved name locks a stored study](a-new-reserved-name-locks-a-stored-study.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
 - [A parameter that was a number became a path](number-becomes-a-path.md)
 - [A placeholder reaches the solver unfilled](placeholder-passes-if-another-is-filled.md)
@@ -357,6 +382,7 @@ The pages are grouped by the component in which the bug showed.
 - [An earlier edit of the study file undid `quorra concurrency`](earlier-edit-undoes-quorra-concurrency.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
 - [An edit of `server.etcd` stopped a running study, or elected two leaders](edit-of-etcd-elects-two-leaders.md)
+- [An edit of a rate that the solver had used only reweighted the maps](an-edit-of-a-used-rate-only-reweighted.md)
 - [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
 - [An edit of the times or the mesh moved runs that had counted](edit-moves-counted-runs.md)
 - [An edit of the times relabelled runs that were fed, or were in flight](edited-times-relabel-fed-and-first-runs.md)
@@ -387,6 +413,7 @@ The pages are grouped by the component in which the bug showed.
 - [A gauge in the bend of a poly-line landed on the line](a-gauge-in-a-bend-lands-on-the-line.md)
 - [A grid across the date line had cells round the world](a-grid-across-the-date-line-had-cells-round-the-world.md)
 - [A mesh in radians was taken for degrees](radians-are-taken-for-degrees.md)
+- [A mesh round the globe was drawn with streaks](a-global-mesh-is-drawn-with-streaks.md)
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
 - [Dummy centres made volumes a thousand times too large](dummy-centres-stretch-a-mesh.md)
 - [Longitudes that wrap rotated a raster](longitudes-that-wrap-rotate-a-raster.md)
@@ -403,6 +430,7 @@ The pages are grouped by the component in which the bug showed.
 - [A coarse field that is sent by time vouches for a cut run](a-coarse-field-by-time-vouches-for-a-cut-run.md)
 - [A cut run passes for having reached its end](a-cut-run-passes-for-having-reached-its-end.md)
 - [A field that was never sent is filled in](an-unsent-field-is-filled-in.md)
+- [A footprint that was one cell off counted](a-shifted-footprint-counts.md)
 - [A forked child hung in `abandon`](a-forked-child-hangs-in-abandon.md)
 - [A forked child hung in `attach`, or in a read](a-fork-copies-held-locks.md)
 - [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
@@ -412,11 +440,14 @@ The pages are grouped by the component in which the bug showed.
 - [A run cannot end before a field's first step](a-run-cannot-end-before-a-fields-first-step.md)
 - [A run of many steps took ten times its `client_memory`](many-steps-exceed-client-memory.md)
 - [A run that sends by time showed 100% too soon](progress-by-time-is-full-too-soon.md)
+- [A run's parameters went round the relay, and a replay lacked them](parameters-go-round-the-relay.md)
 - [A signal before `attach` makes a short run](a-signal-before-attach-makes-a-short-run.md)
 - [A signal handler could write to a closed descriptor](signal-handler-writes-to-a-closed-descriptor.md)
 - [A signal handler on a later MPI rank could not abandon during finish](abandon-on-a-later-rank-during-finish.md)
 - [A signal handler that raised deadlocked the ranks](raising-signal-handler-deadlocks-ranks.md)
+- [A signal stopped a save, or hung a fork](signals-during-a-call.md)
 - [A signal that no wrapper sees makes a short run](a-signal-that-no-wrapper-sees-makes-a-short-run.md)
+- [A solver of another release waits for an hour](a-solver-of-another-release-waits-for-an-hour.md)
 - [A solver that exited with its attempt open could die of SIGSEGV](exit-with-open-attempt-crashes-solver.md)
 - [A solver that traps inexact results dies](a-solver-that-traps-inexact-results-dies.md)
 - [A step gets the sample of another time](a-step-gets-the-sample-of-another-time.md)
@@ -424,6 +455,7 @@ The pages are grouped by the component in which the bug showed.
 - [An expression with a peak loses a short run's last map](an-expression-with-a-peak-loses-a-short-runs-last-map.md)
 - [C++ sent a strided view as if it were packed](cpp-sends-a-strided-view-as-packed.md)
 - [Fields in other units need not stop together](fields-in-other-units-need-not-stop-together.md)
+- [One rank read the times alone](one-rank-reads-the-times-alone.md)
 - [Python takes a transposed or packed array](python-takes-a-transposed-or-packed-array.md)
 - [Short of memory, `attach` aborted, or left the other ranks waiting](short-memory-aborts-or-hangs-attach.md)
 - [The Python library replaced compiled code's signal handlers](python-library-replaces-signal-handlers.md)
@@ -437,6 +469,7 @@ The pages are grouped by the component in which the bug showed.
 - [A time that OpenFOAM missed is filled in](a-time-that-openfoam-missed-is-filled-in.md)
 - [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
 - [An unconverged steady run counts](an-unconverged-steady-run-counts.md)
+- [OpenFOAM sends the state of another time](openfoam-sends-another-time.md)
 - [OpenFOAM's single step was sent in the middle of the run](openfoams-single-step-is-not-the-final-state.md)
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
 - [Radiation hides a stale OpenFOAM field](radiation-hides-a-stale-openfoam-field.md)
@@ -480,6 +513,7 @@ The pages are grouped by the component in which the bug showed.
 - [An earlier job's end text counted once its listing was trimmed](a-trimmed-listing-ends-a-later-job.md)
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
+- [An XDMF Function hides an infinity, and computes with a fill value](an-xdmf-function-computes-with-marks.md)
 - [Brackets, a colon or Latin-1 in a folder's name failed every fed run](feed-misreads-a-folders-name.md)
 - [By hand, `quorra feed --delete` removed the solver's terrain](feed-by-hand-deletes-the-terrain.md)
 - [Feet over metres passed for a pure number](feet-over-metres-was-a-pure-number.md)
@@ -499,6 +533,7 @@ The pages are grouped by the component in which the bug showed.
 - [Respelling numbers renamed an array of VTK's](respelt-numbers-rename-a-vtk-array.md)
 - [Runs fed each other's output](runs-feed-each-others-output.md)
 - [Runs whose times had no units, and differed by a factor, shared a map](runs-with-other-bare-times-share-a-map.md)
+- [Steps that were never written count as zeros](unwritten-steps-count-as-zeros.md)
 - [The feed computed with a dry mark](the-feed-computed-with-a-dry-mark.md)
 - [The feed did not follow coordinates that lay beside an array](coordinates-beside-an-array-are-not-followed.md)
 - [The feed passed over meshes and times that it did not know](feed-passes-over-meshes-that-it-does-not-know.md)
@@ -529,8 +564,14 @@ The pages are grouped by the component in which the bug showed.
 
 ## Importing runs
 
+- [`Study.map` missed a change of its function](a-study-misses-a-change-of-its-function.md)
+- [An import and a `Study` wrote in a directory before they checked it](an-import-writes-in-a-strangers-directory.md)
 - [An import counted a file again that was saved under another name](an-import-counts-a-file-that-was-saved-again.md)
+- [An import guessed which run a file was](an-import-guesses-which-run-a-file-is.md)
+- [An import or a `Study` undid edits of the study, and forgot how it was made](an-import-undoes-edits-of-the-study.md)
 - [An import took a solver's run for its file](an-import-takes-a-solvers-run-for-its-file.md)
+- [One damaged file hung or crashed an import, and ordinary files and pools were refused](one-damaged-file-stops-an-import.md)
+- [Runs in other units, datums, times or lengths went into one map](imported-runs-disagree-in-units-and-times.md)
 
 ## The launcher and batch systems
 
@@ -567,6 +608,7 @@ The pages are grouped by the component in which the bug showed.
 - [Cancellations and interruptions were charged to runs](cancellations-are-charged-to-runs.md)
 - [Cancelling ten runs stopped the study](cancelling-ten-runs-stops-study.md)
 - [Failed attempts fill the disk, and the launcher dies of it](failed-attempts-fill-the-disk.md)
+- [Faults of the takeover](faults-of-the-takeover.md)
 - [Finished runs were blamed for waiting for disk room](runs-are-blamed-for-waiting-for-disk-room.md)
 - [Further allocations left a study that was resuming](allocations-leave-study-that-is-resuming.md)
 - [Jobs are started that cannot reach the servers](jobs-cannot-reach-the-servers.md)
@@ -599,6 +641,7 @@ The pages are grouped by the component in which the bug showed.
 - [A computed name in a package mixes two models](a-computed-name-in-a-package-mixes-two-models.md)
 - [A dead end is passed over unseen](a-dead-end-is-passed-over-unseen.md)
 - [A division sign makes the launcher guard `/etc`](a-division-sign-guards-the-machine.md)
+- [A file beside a link that the command named was missed unseen](a-file-beside-a-named-link-was-missed-unseen.md)
 - [A file in the command reaches the solver under another name](an-argument-is-rewritten.md)
 - [A file that no run used stopped the study by vanishing](a-vanishing-neighbour-stops-a-study.md)
 - [A flag is lost if it is made while the launcher restarts](a-flag-is-lost-as-the-launcher-restarts.md)
@@ -608,19 +651,25 @@ The pages are grouped by the component in which the bug showed.
 - [A job that dies unseen has its cut files collected](a-job-that-dies-unseen-is-collected.md)
 - [A kept path leads to an emptied tree](a-kept-path-leads-to-an-emptied-tree.md)
 - [A large result beside a script is deleted](a-large-result-beside-a-script-is-deleted.md)
+- [A late write in a crowded outside folder was lost in silence](a-late-write-in-a-crowded-folder-was-lost-in-silence.md)
 - [A listed folder is a link at its own path](a-listed-folder-is-a-link-at-its-own-path.md)
 - [A look at a running attempt restarts its run](a-look-restarts-a-run.md)
 - [A look at a running attempt stops the study](a-look-at-an-attempt-stops-the-study.md)
+- [A look hid the run's later walk](a-look-hides-the-runs-later-walk.md)
+- [A map mixed two models, after a takeover, an edit or a replay](a-map-mixed-two-models.md)
 - [A moved study delivers results to its old folder](moved-study-delivers-to-its-old-folder.md)
 - [A namesake far above joins the model](a-namesake-far-above-joins-the-model.md)
+- [A process followed its tree to the next run](a-process-follows-its-tree-to-the-next-run.md)
 - [A queued job changes a restored study's input](a-queued-job-changes-a-restored-studys-input.md)
 - [A run counts before its watcher has recorded what it did](a-run-counts-before-its-watcher-wakes.md)
 - [A run's copy of its case was the original](copy-of-a-linked-case-is-the-original.md)
+- [A run's own file stopped a job of several nodes](a-runs-own-file-stops-a-job-of-several-nodes.md)
 - [A run's results are deleted or replaced](results-are-deleted-or-replaced.md)
 - [A script rewrote an input that all the runs share](script-rewrites-a-shared-input.md)
 - [A script that went to its own folder left its work directory](script-goes-to-its-own-folder.md)
 - [A search of the work directory finds the script's neighbours](a-search-finds-the-scripts-neighbours.md)
 - [A search path leads to the originals](a-search-path-leads-to-the-originals.md)
+- [A socket among a run's results failed the study](a-socket-among-the-results-failed-the-study.md)
 - [A solver that is still writing is killed, and its cut file is collected](a-solver-that-is-still-writing-is-killed.md)
 - [A study without its `runs` folder takes another command](study-without-runs-folder-takes-another-command.md)
 - [A template was copied into itself](template-is-copied-into-itself.md)
@@ -636,6 +685,7 @@ The pages are grouped by the component in which the bug showed.
 - [An edit of a file that no script names mixes two models](an-edit-that-no-script-names-mixes-two-models.md)
 - [An edit of a package that is used in place mixes two models](an-edit-of-a-package-mixes-two-models.md)
 - [An edited script, input or table mixes two models](edited-script-mixes-two-models.md)
+- [An ended attempt's inputs became links to the originals](an-ended-attempt-led-to-the-originals.md)
 - [An untouched command passed for another model](an-untouched-command-passes-for-another-model.md)
 - [An unused file stops the study](an-unused-file-stops-the-study.md)
 - [Another study is given a run's deck, and no run the user's new input](another-study-is-given-a-runs-deck.md)
@@ -645,40 +695,43 @@ The pages are grouped by the component in which the bug showed.
 - [Executable data passes for a program](executable-data-passes-for-a-program.md)
 - [One run's result is an input to another study](one-runs-result-is-another-studys-input.md)
 - [Other people's folders in /tmp stopped some studies, and slowed all](strangers-folders-stop-and-slow-a-study.md)
+- [Results did not reach the user's folder, and the study ended well](results-did-not-reach-the-users-folder.md)
 - [Results for the study's directory are deleted](results-for-the-studys-directory-are-deleted.md)
 - [Results stay behind on older BeeGFS](results-stay-behind-on-older-beegfs.md)
 - [Runs share a place that nobody asked to share](runs-share-a-place-unasked.md)
 - [Runs shared a linked place that no script names](a-place-that-no-script-names-is-shared.md)
 - [Runs shared an input that their command wrote](runs-share-an-input-that-their-command-writes.md)
-- [A look hid the run's later walk](a-look-hides-the-runs-later-walk.md)
-- [A process followed its tree to the next run](a-process-follows-its-tree-to-the-next-run.md)
-- [A run's own file stopped a job of several nodes](a-runs-own-file-stops-a-job-of-several-nodes.md)
+- [The copies of inputs filled the servers' half of the disk](copies-filled-the-servers-half-of-the-disk.md)
 - [The model has logs, and lacks modules](model-has-logs-and-lacks-modules.md)
 - [The next study reads what a trial's run left in the case](next-study-reads-a-trials-output.md)
 - [The runs share the user's git repository](the-runs-share-the-users-repository.md)
+- [Two hard links to one input became two files](two-hard-links-became-two-files.md)
 - [Two uses of files that leave no sign](two-uses-of-files-that-leave-no-sign.md)
 
 ## Runs that continue over several jobs
 
 - [`--same-model` discards the saves, if no run has counted](same-model-discards-saves.md)
 - [A continued job got new files beside the originals of changed ones](a-continued-job-got-half-of-a-folder.md)
+- [A continued run lost its files between jobs, and counted](a-continued-run-lost-its-files-between-jobs.md)
 - [A first send hides a missing `resume`](a-first-send-hides-a-missing-resume.md)
 - [A job of one send need not resume](a-job-of-one-send-need-not-resume.md)
 - [A later job gets an input that only the first job prepared](a-later-job-gets-an-unprepared-input.md)
+- [A later job had the first job's template values, or a broken hard link](a-later-job-met-what-should-have-been-renewed.md)
+- [A later job lacked a file that the first one made](a-later-job-lacks-a-file-that-the-first-made.md)
+- [A later job read an edited input, and its run counted](a-later-job-read-an-edited-input-unwatched.md)
 - [A preparation's log stops a continued run](a-preparations-log-stops-a-continued-run.md)
 - [A repeated frame was not recognised if each job's file had its own date](feed-misses-a-frame-repeated-under-another-date.md)
+- [A restored run met the notes of its later jobs](a-restored-run-met-its-later-jobs-notes.md)
 - [A retry with a longer first step is refused](a-retry-with-a-longer-first-step-is-refused.md)
 - [A run that finishes, and then asks to be continued, counts](a-run-that-finishes-and-asks-to-be-continued-counts.md)
 - [A save keeps the steps of an attempt that missed an input](a-save-keeps-the-steps-of-an-attempt-that-missed-an-input.md)
 - [An upgrade discards every save](an-upgrade-discards-every-save.md)
 - [Earlier jobs' results are carried into the wrong jobs](results-are-carried-into-the-wrong-jobs.md)
 - [Sound continuations begin again](sound-continuations-begin-again.md)
-- [A later job lacked a file that the first one made](a-later-job-lacks-a-file-that-the-first-made.md)
 - [Two stops at one step fail a run](two-stops-at-one-step-fail-a-run.md)
 
 ## Reading and exporting maps
 
-- [A text in a condition was read as the parameter of that name](a-text-in-a-condition-is-read-as-a-parameter.md)
 - [A damaged `maps.nc` was read as other numbers](damaged-maps-file-is-read-as-other-numbers.md)
 - [A dataset that was opened before the first run ended another reader's snapshot](a-pin-of-no-runs-ends-another.md)
 - [A field with `compare_with` and `sensitivity` left its study without `maps.nc`](change-and-sensitivity-cannot-be-exported.md)
@@ -700,9 +753,12 @@ The pages are grouped by the component in which the bug showed.
 - [A snapshot whose copies were all damaged gave 503 without end](a-damaged-snapshot-never-expires.md)
 - [A socket was still watched after libcurl had closed it](closed-socket-was-still-watched.md)
 - [A stopped study's dataset mixed two epochs](stopped-studys-dataset-mixes-two-epochs.md)
+- [A text in a condition was read as the parameter of that name](a-text-in-a-condition-is-read-as-a-parameter.md)
 - [A third `quorra.open` of a finished study killed Python](third-open-of-a-finished-study-kills-python.md)
 - [After a power cut, an epoch that was gone gave 503 without end](torn-log-keeps-a-gone-epoch-waiting.md)
 - [All outlines were held in memory](outlines-are-held-in-memory.md)
+- [An annual rate at an unlisted threshold looked exact](a-rate-looks-exact.md)
+- [An archive was believed, and long texts overflowed the stack](an-archive-was-believed.md)
 - [An earlier release's maps pass for current](maps-of-an-earlier-release.md)
 - [An ended study did not open while a shard was down](ended-study-does-not-open-with-a-shard-down.md)
 - [An export crashed if its close failed](export-crashes-if-its-close-fails.md)
@@ -710,6 +766,7 @@ The pages are grouped by the component in which the bug showed.
 - [An export for ParaView overwrote the user's HDF5 file](export-overwrites-file-beside-it.md)
 - [An export of nodes without cells crashed](export-of-nodes-without-cells-crashes.md)
 - [An export of one field replaces the study's maps](one-field-replaces-the-maps.md)
+- [An export replaced the user's own file](an-export-replaces-the-users-file.md)
 - [An export to `a.xdmf` changed the maps of `a.xmf`](xmf-and-xdmf-share-their-arrays.md)
 - [An export waited a minute for data that had gone](an-export-waits-for-data-that-has-gone.md)
 - [An export waited for servers that had been stopped](export-waits-for-servers-that-have-stopped.md)
@@ -731,6 +788,8 @@ The pages are grouped by the component in which the bug showed.
 - [Python could not read a gauge with the largest double](gauge-with-the-largest-double.md)
 - [QGIS could not open a file with a field called direction](qgis-could-not-open-a-direction.md)
 - [QGIS took most time units for hours](qgis-takes-other-time-units-for-hours.md)
+- [Return levels lack events, and no file says so](return-levels-lack-events-in-silence.md)
+- [Rows and parts of a user's layer were lost](rows-of-a-layer-are-lost.md)
 - [Solids in NetCDF and HDF5 were flattened](solids-in-netcdf-were-flattened.md)
 - [The 257th pin ended the first](pins-beyond-256-are-dropped.md)
 - [The final maps miss an edit](final-maps-miss-an-edit.md)
@@ -741,16 +800,20 @@ The pages are grouped by the component in which the bug showed.
 - [What an earlier release made was not called that](another-versions-invitation-is-called-incomplete.md)
 - [Withdrawn runs stayed in the results, in silence](withdrawn-runs-stayed-in-silence.md)
 - [Without the right table, whole maps could not be exported](lost-table-keeps-maps-from-being-exported.md)
+- [Years, ids, datums, areas and longitudes were misread](labels-and-places-are-misread.md)
 
 ## The live page
 
+- [A link to a large map opened with other colours](a-link-opens-with-other-colours.md)
 - [A proxy spoilt the page's signatures](a-proxy-spoils-the-pages-signatures.md)
+- [A saved map drew the greatest change like none, and lost its caveats](a-saved-map-draws-the-greatest-change-like-none.md)
 - [The page counted withdrawn runs](page-counts-withdrawn-runs.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
 - [The page drew a dry mark as a level](page-draws-a-dry-mark-as-a-level.md)
 - [The page kept quiet about what it could not show](page-keeps-quiet-about-what-it-drops.md)
 - [The page kept the manifest of the former weights](page-keeps-the-manifest-of-other-weights.md)
 - [The page said "never" at a cell that every run flooded](page-calls-an-unlimited-error-never.md)
+- [The page wrote return levels more coarsely than their stated error](return-levels-are-written-too-coarsely.md)
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
 - [The page's manifest, captions and bounds were not its map's](page-tells-of-other-scenarios.md)
 
@@ -762,6 +825,7 @@ The pages are grouped by the component in which the bug showed.
 - [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
 - [A lone copy of the program runs a stranger's module](a-lone-copy-runs-a-strangers-module.md)
 - [A node wrote its lock's note into any file of the owner's](node-locks-a-strangers-file.md)
+- [A replay's folder had copies of the project's other files](a-replay-kept-the-projects-other-files.md)
 - [A request for no cells in JSON escaped the limit on memory](empty-selection-escapes-memory-limit.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
 - [A start that was refused had already opened the study to a group](refused-start-opens-study-to-group.md)
