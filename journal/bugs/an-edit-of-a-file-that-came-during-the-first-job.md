@@ -11,4 +11,4 @@ A package that rewrites such a file only in some runs is now refused too, as it 
 
 **The boundary.** Take a package that writes `*.csv` in every run, or a new table for each new value of a parameter. In one history a run writes `weir.csv`. In another the user does, at the same moment. The file has the same owner, bytes and times in both, and on a cluster the writer may be any process on any node.
 The first study is sound and the second mixes two models. Whatever looks at files must treat them alike, and to refuse both is to refuse every package that keeps results in its folder.
-`test_a_kind_of_file_that_a_package_writes_in_every_run_is_not_compared`, in `tests/system/test_boundaries.py`, shows what is documented.
+The rest was [mended later](a-map-mixed-two-models.md).

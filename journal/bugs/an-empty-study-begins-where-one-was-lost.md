@@ -11,6 +11,7 @@ and the study resumes without its later runs. No command warned of either.
 goes beside the study file or the directory, and a study that can write none of them does not start.
 
 **What failed.** At first every start left the note, so a study that was killed before any run had counted was asked about too.
+And the note was named after the path alone, so machines with one home refused each other's `/tmp/study`. On a local disk it now has the machine's name too (`test_local_paths.py`).
 
 **Options.** Asking after every deletion would break each script that runs a study to its end, deletes it and runs it again, where no answer can be wrong. So that case is not asked.
 A second note for every study would put a folder in every project, and would help only if the home and the study went back without the project.

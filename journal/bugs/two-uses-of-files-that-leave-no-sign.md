@@ -16,7 +16,7 @@ A lookup that fails leaves no trace on a disk, so in a fresh directory their job
 | Withhold it | The first script starts from nothing. |
 
 Only the last keeps sound studies running. Even a tracer on every node would not tell them apart: `mkdir -p` and `rm -f` look for the file too. The user can, by `continued_inputs = "kept"`.
-The test is `test_a_job_that_makes_a_file_again_has_the_earlier_one_only_if_inputs_are_kept`.
+That was [mended later](a-continued-run-lost-its-files-between-jobs.md).
 
 ## A run's walk beside a command of the user's
 

@@ -49,7 +49,8 @@ def test_a_study_that_was_never_read_is_exported_to_another_disk(tmp_path: Path)
     assert_exported_after("quorra down; fill", tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="the start takes the ledger's definition for an edit")
+# Not strict, since a freed block may go to the study before the filler takes it.
+@pytest.mark.xfail(raises=AssertionError, reason="the start takes the ledger's own for an edit")
 def test_a_study_starts_with_the_weights_that_it_accepted_there(tmp_path: Path) -> None:
     edit = "withdraw 8; quorra reweight study.toml"
     assert_exported_after(f"fill; {edit}; quorra down; quorra up study.toml", tmp_path)

@@ -1,12 +1,8 @@
 """Machines that share a home each have a study of their own, at one path of a local disk."""
 
 from audit.rig.site import Site
-from support.open_bugs import is_open
-
-ONE_NOTE = "the note that a path has runs does not say on whose disk"
 
 
-@is_open(ONE_NOTE)
 def test_another_machines_study_is_not_taken_for_a_lost_one(site: Site) -> None:
     site.dir = site.local / "D"
     first, second = site.add("n01", "n02")
@@ -16,7 +12,6 @@ def test_another_machines_study_is_not_taken_for_a_lost_one(site: Site) -> None:
     second.must("up", site.file)
 
 
-@is_open(ONE_NOTE)
 def test_another_machines_study_does_not_hide_a_lost_one(site: Site) -> None:
     site.dir = site.local / "D"
     first, second = site.add("n01", "n02")

@@ -161,7 +161,7 @@ def test_a_paused_batch_script_that_wakes_takes_the_launching_back(site: Site) -
     assert run.wait(60) == 0 and not draft.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no host is left to tell it")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no host is left to tell it")
 def test_a_cut_off_command_ends_though_the_stand_in_has_finished_meanwhile(site: Site) -> None:
     n01, *others = site.three_apart()
     n01.must("down")

@@ -113,3 +113,7 @@ def test_units_that_only_resemble_each_other_are_told_apart(
     names = f"{same}|{others}".split("|")
     assert [it for it in names if takes(one, it)] == same.split("|")
     assert [it for it in names if takes(it, one)] == same.split("|")
+
+
+def test_a_datum_does_not_hide_other_units() -> None:
+    assert takes("m NAP", "m NAP") and not takes("m NAP", "ft TAW")

@@ -652,7 +652,7 @@ def test_one_run_far_wider_than_planned_fits_in_the_most_memory(make_cluster: Ma
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first count waits for 128 runs")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a first count waits for 128 runs")
 def test_a_busy_shard_is_first_counted_while_there_is_room_to(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:

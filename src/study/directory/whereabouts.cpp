@@ -1,8 +1,12 @@
 #include "study/directory/whereabouts.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
+#include <algorithm>
+#include <array>
 #include <iomanip>
 #include <sstream>
 
@@ -22,6 +26,19 @@ constexpr char kEveryRun[] = "every run\n";
 // Machines may share a home, and each have its own disk at that path.
 fs::path note_for(const fs::path& study_path) {
   return note_at_home(host_name(), real_path(study_path).native());
+}
+
+// A shared disk's path is one place for all the machines that share the home. A local one's is not.
+std::string place_of(const fs::path& study_path) {
+  constexpr std::array<long, 5> kLocal = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                          TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC};
+  const fs::path path = real_path(study_path);
+  struct statfs disk {};
+  for (fs::path above = path.parent_path();
+       ::statfs(above.c_str(), &disk) != 0 && above.has_relative_path();)
+    above = above.parent_path();
+  return std::ranges::count(kLocal, disk.f_type) > 0 ? host_name() + ":" + path.native()
+                                                     : path.native();
 }
 
 bool is_a_mount_point(const fs::path& folder) {
@@ -70,19 +87,19 @@ void check_no_study_is_missing(const fs::path& study_path) {
 
 void note_reached(const fs::path& study_path, Reached reached) {
   const Notes notes(study_path);
-  const std::string subject = real_path(study_path);
+  const std::string subject = place_of(study_path);
   if (reached == Reached::kNoRun) return notes.remove(kReachedNote, subject);
   notes.write(kReachedNote, subject, reached == Reached::kEveryRun ? kEveryRun : kSomeRuns);
 }
 
 bool has_noted_runs(const fs::path& study_path) {
-  return !Notes(study_path).read(kReachedNote, real_path(study_path).native()).empty();
+  return !Notes(study_path).read(kReachedNote, place_of(study_path)).empty();
 }
 
 void check_no_runs_are_missing(const fs::path& study_path, const fs::path& study_file,
                                bool makes_its_runs) {
   const Notes notes(study_path, study_file);
-  for (const fs::path& note : notes.files(kReachedNote, real_path(study_path).native())) {
+  for (const fs::path& note : notes.files(kReachedNote, place_of(study_path))) {
     const std::optional<std::string> reached = try_read_file(note);
     if (!reached || (makes_its_runs && reached == kEveryRun)) continue;
     throw UserError(fmt::format(

@@ -353,7 +353,6 @@ class Lab:
         )
         study = merged(merged(STUDY, {"server": {"ranks": sum(ranks)}}), changes)
         command = [str(self.home / name) for name in ("solver", "solvers.jsonl")]
-        command.append("{home}/../pace" if project else "{home}/pace")
         environment = {"CELLS": str(study["cells"]), "INFLOW": "{inflow}"}
         self.study, self.file = study, self.home / "study.toml"
         self.revise({"runs": {"command": command, "environment": environment}})

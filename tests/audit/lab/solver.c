@@ -1,8 +1,9 @@
-/* One attempt at $QUORRA_RUN, by 1 to 7 ranks, which threads play: solver RECORD SETTINGS.
- * SETTINGS is a file with three numbers: the seconds that a run takes, the share of attempts that
- * misbehave, and the $INFLOW above which all give up. Every process sends values of its own, which
- * check.py can work out again from its nonce. With $LONG_RUNS, half of them spill, and half save
- * after each step. One that resumes goes on with the values of the one that saved. */
+/* One attempt at $QUORRA_RUN, by 1 to 7 ranks, which threads play: solver RECORD.
+ * The file `pace` beside that is no input of the model, and changes. It has three numbers: the
+ * seconds that a run takes, the share of attempts that misbehave, and the $INFLOW above which all
+ * give up. Every process sends values of its own, which check.py can work out again from its nonce.
+ * With $LONG_RUNS, half of them spill, and half save after each step. One that resumes goes on with
+ * the values of the one that saved. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <fenv.h>
@@ -246,7 +247,9 @@ static void* play(void* context) {
 
 int main(int argc, char** argv) {
   pthread_t threads[7];
-  FILE* settings = fopen(argv[2], "r");
+  char pace[4096];
+  snprintf(pace, sizeof pace, "%.*s/pace", (int)(strrchr(argv[1], '/') - argv[1]), argv[1]);
+  FILE* settings = fopen(pace, "r");
   if (getrandom(&nonce, 8, 0) != 8 ||
       fscanf(settings, "%lf %lf %lf", &seconds, &misbehaving, &fails_above) != 3)
     return 9;
